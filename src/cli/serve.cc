@@ -79,6 +79,7 @@ void Complete(ServeOptions& options) {
   const int cores =
       options.member.threads > 0 ? options.member.threads : runtime::Machine::Read().threads();
   options.server.threads = std::clamp(cores - cores / 4, 1, 24);
+  options.server.handshake_threads = cores;
   options.service.query_threads = std::clamp(cores, 4, 16);
   options.service.cursors.idle = std::chrono::seconds(options.cursor_idle_seconds);
 }

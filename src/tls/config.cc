@@ -36,6 +36,7 @@ std::shared_ptr<SSL_CTX> Load(const Options& options, bool server) {
     Require(SSL_CTX_use_PrivateKey_file(context, file.c_str(), SSL_FILETYPE_PEM), "a key", file);
     Require(SSL_CTX_check_private_key(context), "the certificate's key", file);
     SSL_CTX_set_num_tickets(context, 0);
+    SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);  // Most connections are idle.
     return loaded;
   }
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);

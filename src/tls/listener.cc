@@ -12,6 +12,8 @@
 namespace underway::tls {
 namespace {
 
+constexpr int kBacklog = 65535;  // The kernel lowers it to net.core.somaxconn.
+
 std::pair<std::string, std::string> HostAndPort(const sockaddr_storage& address) {
   std::array<char, NI_MAXHOST> host{};
   std::array<char, NI_MAXSERV> port{};
@@ -31,7 +33,7 @@ Listener::Listener(const std::string& address) {
   // Accepted sockets inherit the keep-alive, which frees the connections of vanished clients.
   if (setsockopt(fd_, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0 ||
       setsockopt(fd_, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on) != 0 ||
-      bind(fd_, chosen.ai_addr, chosen.ai_addrlen) != 0 || listen(fd_, SOMAXCONN) != 0) {
+      bind(fd_, chosen.ai_addr, chosen.ai_addrlen) != 0 || listen(fd_, kBacklog) != 0) {
     const int error = errno;
     close(fd_);
     errno = error;

@@ -73,9 +73,14 @@ Socket::Socket(int fd) : fd_(fd) {
   setsockopt(fd_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
 }
 
+Socket::Socket(Socket&& other) noexcept
+    : fd_(other.Release()),
+      session_(std::exchange(other.session_, nullptr)),
+      wants_write_(other.wants_write_) {}
+
 Socket::~Socket() {
   SSL_free(session_);
-  close(fd_);
+  if (fd_ >= 0) close(fd_);
 }
 
 std::unique_ptr<Socket> Socket::Connect(std::string_view address, Deadline deadline) {
@@ -135,9 +140,18 @@ void Socket::AcceptTls(const Config& config, Deadline deadline) {
   Handshake(deadline);
 }
 
-void Socket::Handshake(Deadline deadline) {
+bool Socket::ContinueHandshake() {
   ERR_clear_error();
-  while (TlsResult(SSL_do_handshake(session_)) == 0) Wait(deadline);
+  return TlsResult(SSL_do_handshake(session_)) != 0;
+}
+
+bool Socket::HasSentFinished() const {
+  char first = 0;
+  return session_ != nullptr && SSL_get_finished(session_, &first, 1) != 0;
+}
+
+void Socket::Handshake(Deadline deadline) {
+  while (!ContinueHandshake()) Wait(deadline);
 }
 
 std::string Socket::ChannelBinding() const {

@@ -21,8 +21,8 @@ class Socket {
   // Owns `fd`, makes it non-blocking and turns Nagle's algorithm off.
   explicit Socket(int fd);
   ~Socket();
-  Socket(const Socket&) = delete;
-  Socket& operator=(const Socket&) = delete;
+  Socket(Socket&& other) noexcept;
+  Socket& operator=(Socket&&) = delete;
 
   // A slow look-up uses up the deadline, so names go through a Connector.
   static std::unique_ptr<Socket> Connect(std::string_view address, Deadline deadline);
@@ -32,8 +32,12 @@ class Socket {
 
   void ConnectTls(const Config& config, std::string_view address, Deadline deadline);
   void AcceptTls(const Config& config, Deadline deadline);
-  // Never blocks: the handshake runs inside later reads and writes.
+  // Never blocks: the handshake runs inside later reads and writes, or ContinueHandshake.
   void BeginAcceptTls(const Config& config);
+  // Never blocks. Returns whether the handshake is complete.
+  bool ContinueHandshake();
+  // Whether this end has done its part of the handshake. Until then the other can send no data.
+  bool HasSentFinished() const;
   // A secret that only the two ends of this TLS session share. Empty without TLS.
   std::string ChannelBinding() const;
 
@@ -51,6 +55,8 @@ class Socket {
   void Interrupt() const;
 
   int fd() const { return fd_; }
+  // The descriptor is then the caller's to close.
+  int Release() { return std::exchange(fd_, -1); }
 
  private:
   void StartTls(const Config& config);

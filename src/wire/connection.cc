@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
+#include <bit>
 #include <cstring>
 
 #include "base/check.h"
@@ -33,7 +33,6 @@ constexpr auto kDropBurst = std::chrono::seconds(8);
 constexpr auto kPostponement = std::chrono::milliseconds(100);
 // A slow client that moves this much starts its time anew.
 constexpr size_t kProgressBytes = 256 << 10;
-constexpr Clock::duration kSurplusPatience = std::chrono::seconds(1);
 
 void Add(std::atomic<uint64_t>& only_this_thread_writes, uint64_t amount) {
   only_this_thread_writes.store(only_this_thread_writes.load(std::memory_order_relaxed) + amount,
@@ -77,15 +76,19 @@ bool SharedState::MayDrop(size_t bytes) {
          dropping_until.compare_exchange_strong(until, std::max(until, now) + takes);
 }
 
-Connection::Connection(int fd, Peer peer, runtime::EventLoop& loop, SharedState& shared,
+Connection::Connection(tls::Socket socket, Peer peer, runtime::EventLoop& loop, SharedState& shared,
                        Traffic& traffic, runtime::EventLoop::Task on_end)
-    : fd_(fd),
+    : fd_(socket.fd()),
       peer_(std::move(peer)),
       loop_(loop),
       shared_(shared),
       traffic_(traffic),
-      on_end_(std::move(on_end)) {
+      on_end_(std::move(on_end)),
+      socket_(std::move(socket)) {
   NameClient({});
+  StampArrivals(fd_);
+  handler_ = shared_.make_handler(*this);
+  // The socket is writable, so an event follows, even if TLS has read the first request ahead.
   try {
     loop_.Watch(fd_, *this);
   } catch (const Error&) {
@@ -93,10 +96,7 @@ Connection::Connection(int fd, Peer peer, runtime::EventLoop& loop, SharedState&
   }
 }
 
-Connection::~Connection() {
-  shared_.buffered_bytes -= accounted_;
-  if (!closed_ && !socket_) close(fd_);
-}
+Connection::~Connection() { shared_.buffered_bytes -= accounted_; }
 
 void Connection::NameClient(std::string_view description) {
   const std::string_view host = std::string_view(peer_.address).substr(0, peer_.address.rfind(':'));
@@ -159,14 +159,13 @@ void Connection::QueueReply() {
 }
 
 void Connection::CheckPatience(Clock::time_point now) {
-  const bool midway = end_ > begin_ || header_ || !input_ || !output_.empty();
+  const bool midway = end_ > begin_ || header_ || !output_.empty();
   if (!idle() || closed_ || !midway) return;
   if (moved_ >= kProgressBytes) {
     moved_ = 0;
     impatient_at_ = kNoDeadline;
   }
-  impatient_at_ =
-      std::min(impatient_at_, now + (peer_.surplus ? kSurplusPatience : shared_.patience));
+  impatient_at_ = std::min(impatient_at_, now + shared_.patience);
   if (now >= impatient_at_ && !yielded_) Close();
 }
 
@@ -184,12 +183,13 @@ void Connection::Pump() {
   pumping_ = true;
   int steps = 0;
   try {
-    while (steps < kStepsPerTurn && !replied_ && Identify() && Step()) ++steps;
+    while (steps < kStepsPerTurn && !replied_ && Step()) ++steps;
   } catch (const Error&) {
     Close();
   }
   pumping_ = false;
   has_slice_ = false;
+  if (input_ && begin_ == end_ && !header_) ReleaseInput();
   const bool replied = std::exchange(replied_, false);
   const bool postponed = std::exchange(postponed_, false);
   if (std::exchange(wants_slice_, false) && !closed_) {
@@ -227,33 +227,6 @@ bool Connection::Step() {
   return false;
 }
 
-// Returns whether the other end is known to be a client.
-bool Connection::Identify() {
-  if (socket_) return true;
-  std::array<char, 4> first;
-  const ssize_t size = recv(fd_, first.data(), first.size(), MSG_PEEK | MSG_DONTWAIT);
-  if (size < std::ssize(first)) {
-    if (hung_up_) Close();
-    return false;
-  }
-  if (std::string_view(first.data(), first.size()) == shared_.peer_magic) {
-    loop_.Forget(fd_);
-    shared_.adopt_peer(fd_);
-    closed_ = true;
-    loop_.Post(std::move(on_end_));
-    return false;
-  }
-  if (peer_.surplus) {
-    Close();
-    return false;
-  }
-  socket_ = std::make_unique<tls::Socket>(fd_);
-  StampArrivals(fd_);
-  if (shared_.tls) socket_->BeginAcceptTls(*shared_.tls);
-  handler_ = shared_.make_handler(*this);
-  return true;
-}
-
 // Returns whether all replies have left.
 bool Connection::Send() {
   while (sent_ < output_.size() && (output_.size() <= kSliceBytes || TakeSlice())) {
@@ -278,7 +251,7 @@ bool Connection::Receive() {
   // the end of the stream.
   if (!readable_ || postponed_ || (header_ && IsWhole())) return false;
   if (header_ && header_->length > kSliceBytes && !TakeSlice()) return false;
-  if (!input_) ReplaceInput(kOwnBufferBytes);
+  if (!input_) ReplaceInput(read_bytes_);
   if (end_ == capacity_) {
     std::memmove(input_.get(), input_.get() + begin_, end_ - begin_);
     end_ -= std::exchange(begin_, 0);
@@ -289,6 +262,7 @@ bool Connection::Receive() {
   end_ += size;
   moved_ += size;
   Add(traffic_.bytes_in, size);
+  if (end_ >= read_bytes_) read_bytes_ = std::min(std::bit_ceil(end_ + 1), kOwnBufferBytes);
   // A short plain read has emptied the socket, which saves the read that would say so.
   if (size == 0 || (size < room && !shared_.tls && !hung_up_)) readable_ = false;
   return size != 0;
@@ -342,7 +316,11 @@ bool Connection::ReadHeader() {
   sent_ahead_ = (header.flags & kMoreToCome) != 0;
   dropped_ = 0;
   refusal_ = handler_->Screen(header);
-  if (refusal_ || header.length <= capacity_) return true;
+  if (header.length <= capacity_) return true;
+  if (refusal_ || header.length <= kOwnBufferBytes) {
+    if (capacity_ < kOwnBufferBytes) ReplaceInput(kOwnBufferBytes);
+    return true;
+  }
   // Nobody would hear of the refusal of one that wants no reply.
   const bool waits = sent_ahead_ || (handler_->PrefersWaiting() && !hung_up_);
   if (!shared_.OverBudget()) {
@@ -374,6 +352,12 @@ std::unique_ptr<char[]> Connection::ReplaceInput(size_t bytes) {
   return std::exchange(input_, std::move(resized));
 }
 
+void Connection::ReleaseInput() {
+  input_.reset();
+  capacity_ = begin_ = end_ = 0;
+  Account();
+}
+
 void Connection::Account() {
   const int64_t held = Excess(capacity_) + Excess(output_.capacity()) + Excess(overlapping_bytes_);
   if (held != accounted_) shared_.buffered_bytes += held - std::exchange(accounted_, held);
@@ -395,7 +379,6 @@ void Connection::Sever() {
 void Connection::Close() {
   closed_ = true;
   loop_.Forget(fd_);
-  if (!socket_) close(fd_);
   socket_.reset();
   hung_up_ = true;
   idle() ? loop_.Post(std::move(on_end_)) : handler_->OnHangUp();

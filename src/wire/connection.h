@@ -97,12 +97,11 @@ class Connection : public runtime::EventLoop::Watcher {
   struct Peer {
     int64_t number = 0;  // Counts from 1 in the order of arrival.
     std::string address;
-    bool surplus = false;  // Came past the limit on connections: kept only if it is a member.
   };
 
-  // Owns `fd`. Posts `on_end` once it may be destroyed.
-  Connection(int fd, Peer peer, runtime::EventLoop& loop, SharedState& shared, Traffic& traffic,
-             runtime::EventLoop::Task on_end);
+  // Posts `on_end` once it may be destroyed.
+  Connection(tls::Socket socket, Peer peer, runtime::EventLoop& loop, SharedState& shared,
+             Traffic& traffic, runtime::EventLoop::Task on_end);
   ~Connection() override;
 
   // An empty string to build a reply in.
@@ -140,8 +139,7 @@ class Connection : public runtime::EventLoop::Watcher {
  private:
   bool idle() const { return !busy_ && overlapping_ == 0; }
   bool ExpectsRequest() const {
-    return socket_ && idle() && !yielded_ && !dismissed_ && !header_ && begin_ == end_ &&
-           output_.empty();
+    return idle() && !yielded_ && !dismissed_ && !header_ && begin_ == end_ && output_.empty();
   }
   bool IsWhole() const { return (refusal_ ? dropped_ : end_ - begin_) >= header_->length; }
   void QueueReply();
@@ -149,7 +147,6 @@ class Connection : public runtime::EventLoop::Watcher {
   void Pump();
   bool TakeSlice();
   bool Step();
-  bool Identify();
   bool Send();
   bool Receive();
   bool Deliver();
@@ -157,6 +154,7 @@ class Connection : public runtime::EventLoop::Watcher {
   bool ReadHeader();
   void Consume(size_t bytes);
   std::unique_ptr<char[]> ReplaceInput(size_t bytes);
+  void ReleaseInput();
   void Account();
   void Close();
 
@@ -168,12 +166,13 @@ class Connection : public runtime::EventLoop::Watcher {
   SharedState& shared_;
   Traffic& traffic_;
   runtime::EventLoop::Task on_end_;
-  std::unique_ptr<tls::Socket> socket_;  // Null until the first bytes show that this is a client.
+  std::optional<tls::Socket> socket_;  // Until it is closed.
   std::unique_ptr<Handler> handler_;
 
-  std::unique_ptr<char[]> input_;
+  std::unique_ptr<char[]> input_;  // Null between requests, so that an idle connection is small.
   size_t capacity_ = 0;
-  size_t begin_ = 0;  // input_[begin_, end_) is received and not yet consumed.
+  size_t read_bytes_ = 1 << 10;  // The next buffer's capacity. It grows when reads fill it.
+  size_t begin_ = 0;             // input_[begin_, end_) is received and not yet consumed.
   size_t end_ = 0;
   std::optional<Header> header_;  // Of the message being received or answered.
   std::optional<Error> refusal_;  // Why that message is being dropped.

@@ -30,7 +30,10 @@ void Newcomers::NoteStep(int64_t number, ClientId client, bool ready, Clock::tim
 
 void Newcomers::NoteIfProbe(const Newcomer& leaving, Clock::time_point now) {
   if (leaving.client || now - leaving.arrived <= kPatienceBesideProbe) return;
-  std::erase_if(probed_, [&](const auto& each) { return now - each.second > kProbeMemory; });
+  if (now >= next_purge_) {  // In a storm, thousands of hosts give up each second.
+    std::erase_if(probed_, [&](const auto& each) { return now - each.second > kProbeMemory; });
+    next_purge_ = now + kProbeMemory;
+  }
   Clock::time_point& probed = probed_[leaving.host];
   probed = std::max(probed, std::min(now, leaving.until));
 }

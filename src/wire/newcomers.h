@@ -47,6 +47,7 @@ class Newcomers {
   mutable std::mutex mutex_;
   std::map<int64_t, Newcomer> newcomers_;
   std::map<std::string, Clock::time_point> probed_;  // When each host last showed a probe.
+  Deadline next_purge_;
   int64_t last_ = 0;
 };
 

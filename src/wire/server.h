@@ -10,16 +10,17 @@
 #include <vector>
 
 #include "runtime/event_loop.h"
-#include "tls/listener.h"
+#include "wire/acceptor.h"
 #include "wire/connection.h"
 
 namespace underway::wire {
 
-class Server : private runtime::EventLoop::Watcher {
+class Server {
  public:
   struct Options {
     std::string address;  // "host:port". Port 0 picks a free one.
     int threads = 1;
+    int handshake_threads = 1;
     int64_t max_connections = 20'000;  // Further ones are closed as they arrive.
   };
   struct Statistics {
@@ -34,7 +35,7 @@ class Server : private runtime::EventLoop::Watcher {
 
   // Binds the address or throws. Connections queue until Start.
   explicit Server(const Options& options);
-  ~Server() override;
+  ~Server();
 
   // Fill this in before Start.
   SharedState& shared() { return shared_; }
@@ -43,7 +44,7 @@ class Server : private runtime::EventLoop::Watcher {
   // Ends the threads. Unfinished requests stay valid until destruction, and are never answered.
   void Stop();
 
-  uint16_t port() const { return listener_.port(); }
+  uint16_t port() const { return acceptor_.port(); }
   Statistics statistics() const;
 
  private:
@@ -54,19 +55,14 @@ class Server : private runtime::EventLoop::Watcher {
     std::unordered_map<int64_t, std::unique_ptr<Connection>> connections;
   };
 
-  void OnEvents(uint32_t epoll_events) override;
   Shard& NextShard();
-  void Assign(int fd, Connection::Peer peer);
-  void Sweep(Shard& shard);
-  int64_t OpenConnections() const;
+  void Assign(tls::Socket socket, Connection::Peer peer);
+  static void Sweep(Shard& shard);
 
-  const int64_t max_connections_;
-  const tls::Listener listener_;
   SharedState shared_;
-  std::vector<std::unique_ptr<Shard>> shards_;  // The first also accepts.
+  std::vector<std::unique_ptr<Shard>> shards_;
   size_t assigned_ = 0;
-  std::atomic<int64_t> accepted_ = 0;
-  std::atomic<int64_t> rejected_ = 0;
+  Acceptor acceptor_;
 };
 
 }  // namespace underway::wire

@@ -1,6 +1,7 @@
 #include "wire/server.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -148,6 +149,19 @@ TEST_F(ServerTest, ClosesAStalledClientAndKeepsAnIdleOne) {
   EXPECT_TRUE(IsClosed(*silent));
   idle->WriteAll(Request(3), Soon());
   EXPECT_EQ(Receive(*idle), Request(3));
+}
+
+TEST_F(ServerTest, AnIdleConnectionHoldsNoBuffer) {
+  if (mallinfo2().uordblks == 0) GTEST_SKIP() << "a sanitizer's allocator keeps no such count";
+  server_.Start();
+  std::vector<std::unique_ptr<tls::Socket>> clients;
+  const auto add = [&](int count) {
+    while (count-- > 0) Receive(*clients.emplace_back(Connect(Request(1))));
+  };
+  add(2);  // Each thread sets itself up at its first.
+  const size_t before = mallinfo2().uordblks;
+  add(6);
+  EXPECT_TRUE(Eventually([&] { return mallinfo2().uordblks < before + size_t{6} * 4096; }));
 }
 
 TEST_F(ServerTest, OverItsBudgetRefusesOnlyLargeMessages) {
