@@ -153,7 +153,7 @@ bool Acceptor::Identify(Pending& pending) {
 
 void Acceptor::StartSteps() {
   while (!ready_.empty() && steps_in_pool_ < kStepsPerThread * handshakes_.most_threads()) {
-    Pending& pending = *pending_.at(ready_.extract(ready_.lower_bound({ready_.rbegin()->first, 0})).value().second);
+    Pending& pending = *pending_.at(ready_.extract(std::prev(ready_.end())).value().second);
     pending.state = Pending::State::kInPool;
     pending.has_news = false;
     ++steps_in_pool_;
