@@ -7,6 +7,9 @@
 
 #include <algorithm>
 #include <charconv>
+#include <map>
+#include <mutex>
+#include <tuple>
 
 #include "base/check.h"
 #include "base/coding.h"
@@ -62,6 +65,22 @@ std::string SaltedPassword(std::string_view password, std::string_view salt, int
                           static_cast<int>(salt.size()), iterations, EVP_sha256(), kKeyBytes,
                           Out(key)) == 1);
   return key;
+}
+
+// A client's connections all need the same key, and deriving it takes milliseconds.
+std::string RememberedSaltedPassword(const std::string& password, const std::string& salt,
+                                     int iterations) {
+  static std::mutex mutex;
+  static std::map<std::tuple<std::string, std::string, int>, std::string> keys;
+  constexpr size_t kMaxKeys = 256;
+  const std::tuple inputs(password, salt, iterations);
+  std::unique_lock lock(mutex);
+  if (const auto known = keys.find(inputs); known != keys.end()) return known->second;
+  lock.unlock();
+  const std::string key = SaltedPassword(password, salt, iterations);
+  lock.lock();
+  if (keys.size() == kMaxKeys) keys.clear();
+  return keys[inputs] = key;
 }
 
 std::string Xor(std::string a, std::string_view b) {
@@ -147,7 +166,7 @@ std::string ScramClient::Final(std::string_view server_first) {
   }
   const std::string unproven = fmt::format("c=biws,r={}", nonce);
   const std::string transcript = fmt::format("{},{},{}", first_bare_, server_first, unproven);
-  const std::string key = SaltedPassword(password_, salt, iterations);
+  const std::string key = RememberedSaltedPassword(password_, salt, iterations);
   const std::string client_key = Sign(key, "Client Key");
   server_signature_ = Sign(Sign(key, "Server Key"), transcript);
   return unproven + ",p=" + Base64(Xor(client_key, Sign(Hash(client_key), transcript)));

@@ -47,7 +47,8 @@ void Links::Refresh(bool wait) {
 // Several generators must stay within a member's limit on connections.
 size_t Links::Wanted(size_t server) const {
   if (multiplex_) return 1;
-  if (read_from_.empty() || view_.servers[server].address == read_from_) return sessions_;
+  if (read_from_.empty()) return view_.leader && view_.leader != server ? sessions_ / 2 : sessions_;
+  if (view_.servers[server].address == read_from_) return sessions_;
   return view_.leader == server ? most_writes_ : (most_writes_ + 1) / 2;
 }
 

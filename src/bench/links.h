@@ -26,9 +26,9 @@ struct Link : runtime::EventLoop::Watcher {
 
 class Links {
  public:
-  // Each member gets a link for each session, or one that is multiplexed. Unless `read_from` is
-  // empty, what needs no leader goes to that member alone, and the others get links for
-  // `most_writes`: half of them until they lead.
+  // The leader gets a link for each session and the others half as many, or each gets one that is
+  // multiplexed. Unless `read_from` is empty, what needs no leader goes to that member alone, and
+  // the others get links for `most_writes`: half of them until they lead.
   Links(const client::Topology& topology, size_t sessions, size_t most_writes, bool multiplex,
         std::string read_from, Link::Receiver receive);
 

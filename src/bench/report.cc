@@ -87,6 +87,18 @@ std::string TrafficText(bson::View report) {
   return text + "\n" + summary;
 }
 
+std::string GeneratorText(bson::View report) {
+  const bson::View before = report["before"].AsView();
+  const auto wait = [&](const char* direction) {
+    return NumberIn(before[direction].AsView(), "sessionWaitP99Ms");
+  };
+  return fmt::format(
+      "The generator used {:.1f} cores, and {:.1f} were stolen from its machine.\n"
+      "Before any job, at p99, it sent {:.2f} ms late and waited {:.2f} ms for a session.\n",
+      NumberIn(report, "generatorCores"), NumberIn(before, "stolenCores"),
+      NumberIn(before, "generatorDelayP99Ms"), std::max(wait("read"), wait("write")));
+}
+
 std::string AuditText(bson::View audit) {
   if (!audit["ok"].AsBool()) return fmt::format("{}: FAILED\n", audit["member"].AsString());
   std::vector<std::string_view> indexes;
@@ -112,8 +124,12 @@ void AddWindow(bson::Builder& out, const Window& window) {
     out.Open(kDirectionNames[direction]).Add("perSecond", rate(window.answered[direction]));
     out.Add("p50Ms", Millis(latency.Percentile(0.5)))
         .Add("p99Ms", Millis(latency.Percentile(0.99)));
+    out.Add("p999Ms", Millis(latency.Percentile(0.999)));
+    out.Add("sessionWaitP99Ms", Millis(window.session_wait[direction].Percentile(0.99)));
     out.Add("maxMs", Millis(latency.max())).Close();
   }
+  out.Add("generatorDelayP99Ms", Millis(window.generator_delay.Percentile(0.99)));
+  out.Add("stolenCores", seconds == 0 ? 0 : window.stolen / window.length);
   out.Add("longestWritePauseMs", window.longest_write_pause / 1ms);
   out.Add("longestApplyLagMs", window.longest_apply_lag / 1ms);
 }
@@ -164,7 +180,7 @@ std::string ReportText(bson::View report) {
   if (!report["loadSeconds"].missing()) {
     text += fmt::format("Loading took {:.1f} s. ", NumberIn(report, "loadSeconds"));
   }
-  text += fmt::format("The generator used {:.1f} cores.\n", NumberIn(report, "generatorCores"));
+  text += GeneratorText(report);
   text += fmt::format("{} answers checked: {} wrong, {} requests failed, {} attempts retried.\n",
                       report["checked"].AsInt64(), report["wrong"].AsInt64(),
                       report["failed"].AsInt64(), report["retried"].AsInt64());

@@ -7,8 +7,11 @@ namespace underway::bench {
 void Window::Merge(const Window& other) {
   for (const Direction direction : kDirections) {
     latency[direction].Merge(other.latency[direction]);
+    session_wait[direction].Merge(other.session_wait[direction]);
     answered[direction] += other.answered[direction];
   }
+  generator_delay.Merge(other.generator_delay);
+  stolen += other.stolen;
   longest_write_pause = std::max(longest_write_pause, other.longest_write_pause);
   longest_apply_lag = std::max(longest_apply_lag, other.longest_apply_lag);
 }
@@ -22,9 +25,14 @@ Window& Timeline::At(size_t tick) {
 
 void Timeline::Add(std::span<const Sample> samples) {
   const std::lock_guard lock(mutex_);
+  const auto micros = [](Clock::duration time) {
+    return std::max<int64_t>(time / std::chrono::microseconds(1), 0);
+  };
   for (const Sample& sample : samples) {
-    const auto micros = (sample.ended - sample.scheduled) / std::chrono::microseconds(1);
-    At(TickOf(sample.scheduled)).latency[sample.direction].Add(std::max<int64_t>(micros, 0));
+    Window& tick = At(TickOf(sample.scheduled));
+    tick.latency[sample.direction].Add(micros(sample.ended - sample.scheduled));
+    tick.session_wait[sample.direction].Add(micros(sample.session_wait));
+    tick.generator_delay.Add(micros(sample.generator_delay));
     if (sample.answered) ++At(TickOf(sample.ended)).answered[sample.direction];
   }
 }
@@ -41,6 +49,11 @@ void Timeline::AddApplyLag(Deadline when, Seconds lag) {
   const std::lock_guard lock(mutex_);
   Seconds& longest = At(TickOf(when)).longest_apply_lag;
   longest = std::max(longest, lag);
+}
+
+void Timeline::AddStolen(Deadline when, Seconds stolen) {
+  const std::lock_guard lock(mutex_);
+  At(TickOf(when)).stolen += stolen;
 }
 
 Window Timeline::Between(Deadline from, Deadline to) const {

@@ -25,6 +25,9 @@ struct Sample {
   bool answered;  // If not, it was given up at `ended`, and its latency is a lower bound.
   Deadline scheduled;
   Deadline ended;
+  // The parts of its latency before it was begun: no session was free, or the generator was late.
+  Clock::duration session_wait{};
+  Clock::duration generator_delay{};
 };
 
 struct Window {
@@ -32,7 +35,10 @@ struct Window {
 
   Seconds length{};
   std::array<Histogram, 2> latency;  // By Direction.
+  std::array<Histogram, 2> session_wait;
+  Histogram generator_delay;
   std::array<uint64_t, 2> answered{};
+  Seconds stolen{};               // From all cores of the generator's machine, by its hypervisor.
   Seconds longest_write_pause{};  // Of those that overlap the window.
   Seconds longest_apply_lag{};
 };
@@ -47,6 +53,7 @@ class Timeline {
   // No write was acknowledged between the two times.
   void AddWritePause(Deadline from, Deadline to);
   void AddApplyLag(Deadline when, Seconds lag);
+  void AddStolen(Deadline when, Seconds stolen);
 
   // The whole ticks that overlap [from, to).
   Window Between(Deadline from, Deadline to) const;

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "bench/links.h"
+#include "runtime/core_times.h"
 
 namespace underway::bench {
 
@@ -18,11 +19,15 @@ struct Slot {
   Link* link = nullptr;  // Where it awaits its answer.
   Deadline scheduled;
   Deadline begun;
+  Clock::duration session_wait{};
   std::string last_error;
 };
 
 constexpr auto kChoreInterval = 10ms;  // Also the pause before a retry.
 constexpr auto kShortestPause = 1ms;   // Shorter gaps between writes are not recorded.
+// A timer and a wake-up for each operation would double its cost. So a thread that has at least two
+// due in each beat sleeps between beats. That adds about one beat to the latency that it reports.
+constexpr auto kBeat = 200us;
 
 // Raises `value`, and returns what it held.
 template <class T>
@@ -44,6 +49,8 @@ struct Schedule {
   double rate = 0;
   double turn = 0;  // Starts as a fraction, which staggers the threads.
   size_t in_flight = 0;
+  bool full = false;    // All its sessions were in use at the last look.
+  Deadline full_until;  // What was due before this has waited for a session.
 };
 
 }  // namespace
@@ -74,7 +81,7 @@ class Traffic::Worker {
   void Run() {
     prctl(PR_SET_TIMERSLACK, 1000);  // By default a timer may ring 50 µs late.
     SetRate(traffic_.rate_, traffic_.timeline_->start());
-    while (!traffic_.stopping_) Turn(BeginDue());
+    while (!traffic_.stopping_) KeepsBeat() ? Beat() : Turn(BeginDue());
     const Deadline stopped = Clock::now();
     for (const Direction direction : kDirections) RecordUnsent(direction, stopped);
     while (idle_.size() < slots_.size()) Turn(kNoDeadline);
@@ -97,6 +104,19 @@ class Traffic::Worker {
     return slot.session.direction() == kWrite || workload_.ReadsOnLeader();
   }
 
+  bool KeepsBeat() const {
+    const double rate = schedules_[kRead].rate + schedules_[kWrite].rate;
+    return linger_ == Clock::duration::zero() && rate * Seconds(kBeat).count() >= 2;
+  }
+
+  void Beat() {
+    const Deadline next = Clock::now() + kBeat;
+    Turn(Deadline());
+    BeginDue();
+    Turn(Deadline());
+    std::this_thread::sleep_until(next);
+  }
+
   // Returns when the next operation that has a free session is due.
   Deadline BeginDue() {
     if (rate_ == 0) {
@@ -111,8 +131,10 @@ class Traffic::Worker {
       const auto has_room = [&] {
         return schedule.in_flight < slots_per_schedule_ && !idle_.empty();
       };
+      if (schedule.full) schedule.full_until = now;
       for (; has_room() && Due(direction) <= now; ++schedule.turn) Begin(direction, Due(direction));
-      if (has_room()) next = std::min(next, Due(direction));
+      schedule.full = !has_room();
+      if (!schedule.full) next = std::min(next, Due(direction));
     }
     return next;
   }
@@ -134,6 +156,7 @@ class Traffic::Worker {
     ++schedules_[direction].in_flight;
     slot.scheduled = scheduled;
     slot.begun = Clock::now();
+    slot.session_wait = std::max(schedules_[direction].full_until, scheduled) - scheduled;
     slot.last_error = "no member";
     workload_.Begin(slot.session, direction);
     Send(slot);
@@ -212,7 +235,8 @@ class Traffic::Worker {
   }
 
   void End(Slot& slot, bool answered, Deadline now) {
-    samples_.push_back({slot.session.direction(), answered, slot.scheduled, now});
+    samples_.push_back({slot.session.direction(), answered, slot.scheduled, now, slot.session_wait,
+                        slot.begun - slot.scheduled - slot.session_wait});
     --schedules_[slot.session.direction()].in_flight;
     idle_.push_back(&slot);
   }
@@ -245,7 +269,7 @@ class Traffic::Worker {
   void RecordUnsent(Direction direction, Deadline stopped) {
     constexpr size_t kSamplesAtOnce = 4096;
     for (; Due(direction) < stopped - kChoreInterval; ++schedules_[direction].turn) {
-      samples_.push_back({direction, false, Due(direction), stopped});
+      samples_.push_back({direction, false, Due(direction), stopped, stopped - Due(direction)});
       ++traffic_.unsent_;
       if (samples_.size() >= kSamplesAtOnce) FlushSamples();
     }
@@ -288,6 +312,7 @@ Traffic::Traffic(client::Client& client, SharedState& shared, const TrafficOptio
   last_write_ = options.mix.write_share > 0 ? timeline_->start() : kNoDeadline;
   for (const auto& worker : workers_) threads_.emplace_back(&Worker::Run, worker.get());
   threads_.emplace_back(&Traffic::ProbeApplyLag, this);
+  threads_.emplace_back(&Traffic::ProbeStolenTime, this);
 }
 
 Traffic::~Traffic() { Stop(); }
@@ -323,6 +348,14 @@ void Traffic::ProbeApplyLag() {
         timeline_->AddApplyLag(server.asked, server.asked - lacked->second);
     }
     while (!marks.empty() && marks.front().first <= applied_by_all) marks.pop_front();
+  }
+}
+
+void Traffic::ProbeStolenTime() {
+  for (Seconds before = runtime::CoreTimes::OfMachine().stolen; !stopping_;) {
+    std::this_thread::sleep_for(Timeline::kTick);
+    const Seconds stolen = runtime::CoreTimes::OfMachine().stolen;
+    timeline_->AddStolen(Clock::now(), stolen - std::exchange(before, stolen));
   }
 }
 

@@ -52,6 +52,7 @@ class Traffic {
 
   void OnWriteAcknowledged(Deadline now, uint64_t operation_time);
   void ProbeApplyLag();
+  void ProbeStolenTime();
 
   const std::shared_ptr<const client::Topology> topology_;
   std::unique_ptr<Timeline> timeline_;

@@ -133,6 +133,14 @@ def test_files_steer_and_record_a_run(shared_set, db, tmp_path):
     assert 50 <= last["checked"] <= report["checked"]
 
 
+def test_the_wait_for_a_session_is_told_apart(shared_set, db):
+    flags = ("--job=none", "--seconds=2", "--no-audit", "--rate=1000000")
+    before = finish(start(shared_set, db.invoices, *flags))["before"]
+    for way in (before["read"], before["write"]):
+        assert way["p99Ms"] / 10 < way["sessionWaitP99Ms"] <= way["p99Ms"] <= way["p999Ms"]
+        assert before["generatorDelayP99Ms"] < way["sessionWaitP99Ms"]
+
+
 def test_generators_share_reused_data(shared_set, db):
     finish(start(shared_set, db.invoices, "--job=none", "--seconds=1", "--balance"))
     flags = ("--reuse", "--parts=2", "--seconds=2", "--rate=600")
