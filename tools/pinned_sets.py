@@ -15,8 +15,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import pymongo
+from pymongo.errors import AutoReconnect
 
 SET_NAME = "compare"
+USER = "bench"
 START_SECONDS = 120
 WARMING_SCANS = 8  # At once, on each member.
 
@@ -30,6 +32,7 @@ class Layout:
     member_cores: list[list[int]]
     cache_gb: float
     hosts: tuple[str, ...] = ()  # A machine for each member. Without them, all are on loopback.
+    secrets: Path | None = None  # A folder from `make_secrets`, for TLS and logins.
 
     @property
     def addresses(self) -> list[str]:
@@ -39,7 +42,25 @@ class Layout:
 
     @property
     def uri(self) -> str:
-        return f"mongodb://{','.join(self.addresses)}/?replicaSet={SET_NAME}"
+        return self.uri_of(",".join(self.addresses))
+
+    def uri_of(self, hosts: str, log_in: bool = True) -> str:
+        if not self.secrets:
+            return f"mongodb://{hosts}/?replicaSet={SET_NAME}"
+        login = f"{USER}:{(self.secrets / 'password').read_text()}@" if log_in else ""
+        tls = f"tls=true&tlsCAFile={self.secrets / 'member.pem'}"
+        return f"mongodb://{login}{hosts}/?replicaSet={SET_NAME}&{tls}"
+
+
+def make_secrets(folder: Path) -> Path:
+    for name in ("key", "password"):
+        (folder / name).touch(mode=0o600)
+        (folder / name).write_text(os.urandom(16).hex())
+    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test"
+    command += " -addext subjectAltName=IP:127.0.0.1 -keyout - -out -"
+    made = subprocess.run(command.split(), check=True, capture_output=True)
+    (folder / "member.pem").write_bytes(made.stdout)
+    return folder
 
 
 @dataclass(frozen=True)
@@ -69,6 +90,11 @@ class System:
             "--cache-mb": int(layout.cache_gb * 1024),
         }
         verb = ["serve", "--insecure"] if layout.hosts else ["serve"]
+        if layout.secrets:
+            verb.append("--auth")
+            flags["--key-file"] = layout.secrets / "key"
+            for flag in ("--tls-certificate-key-file", "--tls-ca-file"):
+                flags[flag] = layout.secrets / "member.pem"
         return [str(self.binary), *verb, *(f"{k}={v}" for k, v in flags.items())]
 
 
@@ -79,11 +105,17 @@ def pinned(cores: list[int], command: list[str]) -> list[str]:
 
 
 def ask(address: str, command: dict[str, object]) -> dict[str, object]:
+    """`address` may be a URI. The command may be sent twice.
+
+    As a member begins to serve, it closes the connections that PyMongo opened before then.
+    """
     client: pymongo.MongoClient[dict[str, object]]
     patience_ms = START_SECONDS * 1000
     with pymongo.MongoClient(
         address, directConnection=True, serverSelectionTimeoutMS=patience_ms
     ) as client:
+        with contextlib.suppress(AutoReconnect):
+            return client.admin.command(command)
         return client.admin.command(command)
 
 
@@ -178,5 +210,12 @@ def running(
             cleanup.callback(started[-1].stop if kept else started[-1].kill)
         if system.is_mongodb and fresh:
             initiate(layout, seeded=seed is not None)
-        await_healthy(layout.addresses)
+        if layout.secrets:
+            await_healthy([layout.uri_of(each, log_in=False) for each in layout.addresses])
+            create = [str(system.binary), "user", "create", USER, "admin"]
+            create += [f"--new-password-file={layout.secrets / 'password'}"]
+            create += [f"--uri={layout.uri_of(layout.addresses[0], log_in=False)}"]
+            subprocess.run(create, check=True, stdout=subprocess.DEVNULL)
+        else:
+            await_healthy(layout.addresses)
         yield started
