@@ -15,7 +15,7 @@ Each row is one run.
 | Handshakes | Connections | Back after | The connected client's p99 in each second, after the election |
 |---|--:|---|---|
 | On the network threads (0.5.2) | 3,999 | Never: 237 after 20 s | No answer |
-| In a pool, oldest first, nice 5 (`FIFOHASH`) | 3,999 | 19 s | 3 to 10 ms |
+| In a pool, oldest first, nice 5 (`4f46f43`) | 3,999 | 19 s | 3 to 10 ms |
 | Newest first, nice 0 | 3,999 | 15 s | 5 to 14 ms |
 | **Newest first, nice 5** | 3,999 | 17 s | 3 to 10 ms |
 | Newest first, nice 10 | 3,999 | 15 s | 2 to 7 ms |
