@@ -22,7 +22,7 @@ def test_inserts_go_on_after_one_crash_in_a_set_whose_members_are_all_healthy(ma
     restored.clear_mark()
     restored.restore_dir(old)
     members.start()
-    assert "by_serial" in wait_until(invoices.on(restored).index_information)
+    assert "by_serial" in wait_until(lambda: [invoices.index_names(restored)])[0]
 
     holder.kill()
     wait_until(lambda: members.leader() is restored, "a leader that has the index")
@@ -46,7 +46,7 @@ def test_a_majority_of_the_members_that_have_caught_up_has_the_index(make_set, c
     (holder,) = (member for member in members.members if member not in (restored, late))
 
     def has_index(member):
-        return "by_serial" in wait_until(invoices.on(member).index_information)
+        return "by_serial" in wait_until(lambda: [invoices.index_names(member)])[0]
 
     restored.stop()
     old = restored.copy_dir()

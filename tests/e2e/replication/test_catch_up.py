@@ -150,7 +150,7 @@ def test_an_empty_member_copies_indexes_although_the_log_is_within_retention(mak
     empty.wipe()
     empty.start()
     empty.wait_until_serving()
-    assert donors(empty) and "by_firm" in invoices.on(empty).index_information()
+    assert donors(empty) and "by_firm" in invoices.index_names(empty)
     invoices.check(BY_FIRM)
 
 
