@@ -31,12 +31,6 @@ const unsigned char* In(std::string_view bytes) {
 }
 unsigned char* Out(std::string& bytes) { return reinterpret_cast<unsigned char*>(bytes.data()); }
 
-std::string Base64(std::string_view bytes) {
-  std::string text(bytes.size() / 3 * 4 + 5, '\0');
-  text.resize(EVP_EncodeBlock(Out(text), In(bytes), static_cast<int>(bytes.size())));
-  return text;
-}
-
 std::string FromBase64(std::string_view text) {
   std::string bytes(text.size(), '\0');
   const int size = EVP_DecodeBlock(Out(bytes), In(text), static_cast<int>(text.size()));
@@ -127,6 +121,27 @@ Credential Credential::FromPassword(std::string_view password) {
     Fail(Code::kBadValue, "a password must be one or more printable ASCII characters");
   }
   return Derive(password, RandomBytes(kSaltBytes), kIterations);
+}
+
+std::string Base64(std::string_view bytes) {
+  std::string text(bytes.size() / 3 * 4 + 5, '\0');
+  text.resize(EVP_EncodeBlock(Out(text), In(bytes), static_cast<int>(bytes.size())));
+  return text;
+}
+
+Credential Credential::Parse(int64_t iterations, std::string_view salt, std::string_view stored_key,
+                             std::string_view server_key) try {
+  constexpr size_t kMaxSaltBytes = 256;
+  Credential parsed{static_cast<int>(iterations), FromBase64(salt), FromBase64(stored_key),
+                    FromBase64(server_key)};
+  if (iterations < kMinIterations || iterations > kMaxIterations || parsed.salt.empty() ||
+      parsed.salt.size() > kMaxSaltBytes || parsed.stored_key.size() != kKeyBytes ||
+      parsed.server_key.size() != kKeyBytes) {
+    Refuse();
+  }
+  return parsed;
+} catch (const Error&) {
+  Fail(Code::kBadValue, "the {} credential is malformed", kMechanism);
 }
 
 Credential Credential::Derive(std::string_view password, std::string salt, int iterations) {

@@ -16,11 +16,16 @@ inline constexpr int kIterations = 15000;
 // Compares in a time that does not depend on where they differ.
 bool SameSecret(std::string_view a, std::string_view b);
 
+std::string Base64(std::string_view bytes);
+
 struct Credential {
   // Throws Code::kBadValue unless the password is printable ASCII, for which the normalization
   // that clients apply (SASLprep) changes nothing.
   static Credential FromPassword(std::string_view password);
   static Credential Derive(std::string_view password, std::string salt, int iterations);
+  // From three parts in base 64. Throws Code::kBadValue if it is malformed.
+  static Credential Parse(int64_t iterations, std::string_view salt, std::string_view stored_key,
+                          std::string_view server_key);
   // Stands in for a user that does not exist, and matches no password. Like a real user's, its salt
   // is the same at every attempt and on every member that is given this `secret`, and differs for
   // each `user_id`. An empty `secret` stands for one of this process's own.

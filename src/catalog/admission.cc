@@ -43,11 +43,22 @@ void Check(const Collection& collection, const ReplaceIndex& change) {
   }
 }
 
+void CheckNewName(std::string_view ns) {
+  if (ns.starts_with("config.") || ns.starts_with("local.")) {
+    Fail(Code::kInvalidNamespace,
+         "cannot create {}: the databases config and local are reserved, and dumps leave them out", ns);
+  }
+}
+
 }  // namespace
 
 void Admit(const Catalog& catalog, const Change& change) {
   std::visit(
       [&]<class Kind>(const Kind& kind) {
+        if constexpr (std::is_same_v<Kind, CreateCollection> || std::is_same_v<Kind, StartBuild> ||
+                      std::is_same_v<Kind, ReplaceIndex>) {
+          if (catalog.Find(kind.ns) == nullptr) CheckNewName(kind.ns);
+        }
         if constexpr (requires(const Collection& c) { Check(c, kind); }) {
           if (const Collection* collection = catalog.Find(kind.ns)) Check(*collection, kind);
         }

@@ -3,6 +3,7 @@
 #include "command/reads.h"
 #include "command/service.h"
 #include "command/sources.h"
+#include "command/system_collections.h"
 #include "member/member.h"
 #include "store/snapshot.h"
 
@@ -99,9 +100,8 @@ std::unique_ptr<aggregate::Pipeline> OpenPipeline(Call& call, const Request& req
     Unsupported(fmt::format("{{aggregate: 1}} with the first stage '{}'", first.front().name));
   }
   const std::string ns = request.Namespace();
-  // mongosh counts it to learn whether there is a set.
-  if (ns == "local.system.replset") {
-    return aggregate::Over(StreamOf({SetConfiguration(call)}), stages, options);
+  if (std::optional<Documents> system = SystemDocuments(call, ns)) {
+    return aggregate::Over(StreamOf(std::move(*system)), stages, options);
   }
   return aggregate::Open(call.snapshot(), ns, stages, options);
 }

@@ -7,6 +7,7 @@
 #include "command/formats.h"
 #include "command/service.h"
 #include "command/sources.h"
+#include "command/system_collections.h"
 #include "command/writes.h"
 #include "filter/filter.h"
 #include "index/spec.h"
@@ -14,6 +15,16 @@
 
 namespace underway::command {
 namespace {
+
+// A dump holds a collection's options, and mongorestore sends them with `create`. The format is in
+// a comment there, which MongoDB ignores, so that the dump restores into that too.
+constexpr std::string_view kFormatInComment = "underwayFormat";
+
+bson::View DumpedFormat(bson::View create) {
+  const bson::Value comment = create["comment"];
+  if (!comment.is(bson::Type::kDocument)) return {};
+  return bson::Optional(comment.AsView(), kFormatInComment, bson::ToDocument).value_or(bson::View());
+}
 
 void Create(Call& call) {
   const Arguments& arguments = call.arguments();
@@ -27,6 +38,8 @@ void Create(Call& call) {
   catalog::CreateCollection change{call.request().Namespace()};
   if (arguments.Has("storageFormat") || arguments.Has("clusterBy")) {
     change.format = ParseFormat(call, arguments["storageFormat"]);
+  } else if (const bson::View dumped = DumpedFormat(call.request().body); !dumped.empty()) {
+    change.format = ParseFormat(call, Field(dumped, "storageFormat"), Field(dumped, "clusterBy"));
   }
   ChangeCatalog(call, std::move(change));
 }
@@ -50,8 +63,12 @@ bson::Document DescribeCollection(const store::CollectionView& collection, uint6
   PutBigEndian64(uuid, collection.definition().id);
   bson::Builder out;
   out.Add("name", CollectionOf(collection.definition().ns)).Add("type", "collection");
-  // The format is not among the options, so that a dump restores into any MongoDB.
-  out.Open("options").Close().Open("info").Add("readOnly", false);
+  out.Open("options");
+  if (const catalog::Format& format = collection.definition().format; !format.cluster_by.empty()) {
+    AddFormat(out.Open("comment").Open(kFormatInComment), format);
+    out.Close().Close();
+  }
+  out.Close().Open("info").Add("readOnly", false);
   AddFormat(out.Add("uuid", bson::Binary{uuid, kUuidSubtype}), collection.definition().format);
   return out.Close().Add("idIndex", IdIndexDefinition()).Finish();
 }
@@ -75,6 +92,15 @@ void ListCollections(Call& call) {
     }
     found.push_back(std::move(entry));
   }
+  // Only dumps need these. A program that lists names goes on to treat each as its own collection.
+  if (request.database == auth::kAdminDatabase && !call.arguments().Flag("nameOnly")) {
+    for (const std::string_view system : DumpedSystemCollections(call)) {
+      bson::Builder entry;
+      entry.Add("name", system).Add("type", "collection").Open("options").Close();
+      found.push_back(entry.Open("info").Add("readOnly", true).Close().Finish());
+      if (!filter.Matches(found.back())) found.pop_back();
+    }
+  }
   ReplyWithList(call, request.NamespaceOf("$cmd.listCollections"), std::move(found));
 }
 
@@ -82,6 +108,7 @@ void ListCollections(Call& call) {
 void ListDatabases(Call& call) {
   const bool name_only = call.arguments().Flag("nameOnly");
   std::map<std::string_view, int64_t> bytes_by_database;
+  if (!DumpedSystemCollections(call).empty()) bytes_by_database[auth::kAdminDatabase] = 0;
   for (const store::CollectionView& collection : call.snapshot()->collections()) {
     const std::string_view database = DatabaseOf(collection.definition().ns);
     if (!call.Allows(auth::Level::kRead, database)) continue;

@@ -9,15 +9,19 @@ namespace underway::command {
 constexpr int kKnownToEveryRelease = 2;
 
 catalog::Format ParseFormat(Call& call, const bson::Element& version) {
+  return ParseFormat(call, version, call.arguments()["clusterBy"]);
+}
+
+catalog::Format ParseFormat(Call& call, const bson::Element& version, const bson::Element& cluster) {
   const int64_t number = ToInteger(version);
   if (number < 1 || number > catalog::kNewestFormat) {
     Fail(Code::kInvalidOptions, "there is no storage format {}", number);
   }
   const std::string_view cluster_by =
-      call.arguments().Optional("clusterBy", bson::ToString).value_or("");
+      cluster.value.IsNullish() ? "" : ToString(cluster);
   catalog::Format format{static_cast<int>(number), std::string(cluster_by)};
   catalog::CheckFormat(format);
-  CheckText(call.arguments()["clusterBy"]);
+  CheckText(cluster);
   for (const replica::MemberStatus& member : call.member().replica().status().members) {
     if (std::max(member.newest_format, kKnownToEveryRelease) < format.version) {
       Fail(Code::kUnsupportedFormat, "member {} has not reported that its binary knows format {}",

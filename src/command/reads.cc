@@ -3,6 +3,7 @@
 #include "command/batches.h"
 #include "command/counters.h"
 #include "command/service.h"
+#include "command/system_collections.h"
 #include "command/transactions.h"
 #include "expr/arena.h"
 
@@ -16,8 +17,10 @@ constexpr size_t kParsedSizeFactor = 4;
 
 void Find(Call& call) {
   const Arguments& arguments = call.arguments();
-  ReplyWithCursor(call, call.request().Namespace(),
-                  std::make_unique<OpenQuery>(call, call.request(), arguments),
+  const std::string ns = call.request().Namespace();
+  std::unique_ptr<query::Stream> results = OpenSystemQuery(call, ns);
+  if (!results) results = std::make_unique<OpenQuery>(call, call.request(), arguments);
+  ReplyWithCursor(call, ns, std::move(results),
                   {.size = arguments.Count("batchSize"),
                    .only = arguments.Flag("singleBatch"),
                    .patient = arguments.Flag("noCursorTimeout")});
@@ -25,7 +28,8 @@ void Find(Call& call) {
 }
 
 void Count(Call& call) {
-  const int64_t count = OpenQuery(call, call.request(), call.arguments()).plan().Count(call.op());
+  const auto system = OpenSystemQuery(call, call.request().Namespace());
+  const int64_t count = system ? system->Count(call.op()) : OpenQuery(call, call.request(), call.arguments()).plan().Count(call.op());
   AddCount(call.reply(), "n", count);
   AddSnapshotTime(call);
 }

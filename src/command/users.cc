@@ -1,9 +1,12 @@
 #include "command/users.h"
 
 #include <algorithm>
+#include <map>
 
+#include "auth/dumped_user.h"
 #include "base/coding.h"
 #include "base/logging.h"
+#include "bson/json.h"
 #include "command/key_proof.h"
 #include "command/service.h"
 #include "command/writes.h"
@@ -20,6 +23,7 @@ using auth::User;
 constexpr std::chrono::seconds kFollowersPatience{5};
 constexpr std::chrono::milliseconds kFollowersSlice{100};
 constexpr size_t kMaxUsers = 1'000;
+constexpr int64_t kMaxDumpedBytes = 16 << 20;
 constexpr size_t kMaxRoles = 256;
 constexpr size_t kMaxNameBytes = 256;
 
@@ -89,7 +93,7 @@ void SetUser(Call& call, catalog::SetUser change) {
 }
 
 // A missing `after` drops the user.
-void Replace(Call& call, const User& before, const std::optional<User>& after) {
+catalog::SetUser Replacement(Call& call, const User& before, const std::optional<User>& after) {
   RequireControl(call, before);
   if (after) RequireControl(call, *after);
   if (before.uuid == call.owner() && IsRoot(before) && !(after && IsRoot(*after))) {
@@ -100,7 +104,21 @@ void Replace(Call& call, const User& before, const std::optional<User>& after) {
   if (after) change.record = after->Encode();
   LogInfo("{} of {} asked by {}", call.request().command->name, change.id,
           call.client().connection().peer().address);
-  SetUser(call, std::move(change));
+  return change;
+}
+
+void Replace(Call& call, const User& before, const std::optional<User>& after) {
+  SetUser(call, Replacement(call, before, after));
+}
+
+void CheckUserName(std::string_view name) {
+  if (!IsName(name) || name.size() > kMaxNameBytes) {
+    Fail(Code::kBadValue, "a user's name is text of 1 to {} bytes", kMaxNameBytes);
+  }
+}
+
+void CheckUserCount(size_t count) {
+  if (count > kMaxUsers) Fail(Code::kIllegalOperation, "a set has at most {} users", kMaxUsers);
 }
 
 // The member's own account can read the key. A local address proves nothing, since every client of
@@ -124,10 +142,8 @@ void CreateUser(Call& call) {
   if (first && !IsRoot(user)) {
     Fail(Code::kUnauthorized, "the first user must have the role admin on the database admin");
   }
-  if (!IsName(user.name) || user.name.size() > kMaxNameBytes) {
-    Fail(Code::kBadValue, "a user's name is text of 1 to {} bytes", kMaxNameBytes);
-  }
-  if (users >= kMaxUsers) Fail(Code::kIllegalOperation, "a set has at most {} users", kMaxUsers);
+  CheckUserName(user.name);
+  CheckUserCount(users + 1);
   user.credential = ParsePassword(call.arguments());
   const std::string id = User::Id(user.database, user.name);
   LogInfo("createUser of {} asked by {}", id, call.client().connection().peer().address);
@@ -161,6 +177,104 @@ void RevokeRoles(Call& call) {
 }
 
 void DropUser(Call& call) { Replace(call, NamedUser(call), std::nullopt); }
+
+User CheckedFromDump(bson::View dumped) try {
+  User user = auth::FromDump(dumped);
+  CheckDatabaseName(user.database);
+  CheckUserName(user.name);
+  for (Role& role : std::exchange(user.roles, {})) {
+    CheckDatabaseName(role.database);
+    AddRole(user.roles, std::move(role));
+  }
+  return user;
+} catch (const Error& error) {
+  Fail(error.code(), "no user was restored, because of the user {}: {}", bson::ToJson(dumped["_id"]),
+       error.what());
+}
+
+// Visits what the collection holds for `database`, or for all if that is empty.
+void ForEachDumped(const store::CollectionView* collection, std::string_view database,
+                   const std::function<void(bson::View)>& visit) {
+  if (collection == nullptr) return;
+  if (collection->bytes() > kMaxDumpedBytes) {
+    Fail(Code::kBadValue, "a dump's users may take {} MiB", kMaxDumpedBytes >> 20);
+  }
+  for (store::Cursor cursor = collection->ScanDocuments(); cursor.Valid(); cursor.Next()) {
+    const bson::View dumped = cursor.document();
+    if (database.empty() || ToString(bson::Field(dumped, "db")) == database) visit(dumped);
+  }
+}
+
+struct DumpedUsers {
+  std::map<std::string, User> by_id;
+  std::optional<Error> error;
+};
+
+DumpedUsers ReadDumped(const store::CollectionView* users, const store::CollectionView* roles,
+                       std::string_view database) try {
+  ForEachDumped(roles, database, [](bson::View role) {
+    Unsupported(fmt::format("restoring the custom role {}", bson::ToJson(role["_id"])));
+  });
+  DumpedUsers dumped;
+  ForEachDumped(users, database, [&](bson::View document) {
+    const User user = CheckedFromDump(document);
+    dumped.by_id[User::Id(user.database, user.name)] = user;
+    CheckUserCount(dumped.by_id.size());
+  });
+  return dumped;
+} catch (const Error& error) {
+  return {.error = error};
+}
+
+void SetUsers(Call& call, const std::shared_ptr<std::vector<catalog::SetUser>>& changes,
+              size_t next = 0) {
+  if (next + 1 == changes->size()) return SetUser(call, changes->back());
+  ChangeCatalog(call, (*changes)[next], [=](Call& call, const catalog::Applied& /*applied*/) {
+    SetUsers(call, changes, next + 1);
+  });
+}
+
+// All are checked before any is changed. With `drop` they replace those that exist, though the
+// caller is never dropped.
+void MergeUsers(Call& call, DumpedUsers dumped) {
+  if (dumped.error) throw Error(*dumped.error);
+  const std::string_view database = ToString(call.arguments()["db"]);
+  const bool drop = call.arguments().Flag("drop") && call.arguments().Has("tempUsersCollection");
+  const auto changes = std::make_shared<std::vector<catalog::SetUser>>();
+  size_t kept = 0;
+  for (const auto& [id, record] : call.snapshot()->catalog().users) {
+    const User before = User::Decode(record);
+    std::optional<User> after;
+    if (auto found = dumped.by_id.extract(id)) {
+      after = std::move(found.mapped());
+      after->uuid = before.uuid;
+    }
+    const bool replaced = drop && (database.empty() || before.database == database) &&
+                          (after || before.uuid != call.owner());
+    if (replaced) changes->push_back(Replacement(call, before, after));
+    if (!replaced || after) ++kept;
+  }
+  CheckUserCount(kept + dumped.by_id.size());
+  for (auto& [id, user] : dumped.by_id) {
+    user.uuid = RandomBytes(kUuidBytes);
+    LogInfo("restore of {} asked by {}", id, call.client().connection().peer().address);
+    changes->push_back({.id = id, .record = user.Encode()});
+  }
+  if (!changes->empty()) SetUsers(call, changes);
+}
+
+// mongorestore puts a dump's users and roles into two collections, and then sends this.
+void RestoreUsers(Call& call) {
+  const auto named = [&](std::string_view field) {
+    return call.snapshot()->Find(call.arguments().Optional(field, bson::ToString).value_or(""));
+  };
+  const auto read = [snapshot = call.snapshot(), users = named("tempUsersCollection"),
+                     roles = named("tempRolesCollection"),
+                     database = std::string(ToString(call.arguments()["db"]))] {
+    return ReadDumped(users, roles, database);
+  };
+  call.service().parse_pool().Post([read, next = call.Await<DumpedUsers>(MergeUsers)] { next(read()); });
+}
 
 // Whether usersInfo's first field asks for `user`.
 bool Selects(const bson::Element& which, std::string_view database, const User& user) {
@@ -263,6 +377,7 @@ std::vector<Command> UserCommands() {
       {"grantRolesToUser", GrantRoles, Kind::kChange, Need::kAdmin, {"roles"}},
       {"revokeRolesFromUser", RevokeRoles, Kind::kChange, Need::kAdmin, {"roles"}},
       {"dropUser", DropUser, Kind::kChange, Need::kAdmin},
+      {"_mergeAuthzCollections", RestoreUsers, Kind::kChange, Need::kAdmin, {"tempUsersCollection", "tempRolesCollection", "db", "drop"}, "", kOnAdmin},
       {"usersInfo", UsersInfo, Kind::kRead, Need::kLogin, {"showCredentials", "showPrivileges"}},
   };
 }

@@ -160,6 +160,25 @@ def test_dump_and_restore_keep_documents_and_indexes(members, invoices, tmp_path
     assert (digest(invoices), invoices.index_information()) == before
 
 
+def test_dump_and_restore_keep_users_and_formats(members, tmp_path):
+    shop = members.client.shop
+    shop.command("create", "ledger", storageFormat=2, clusterBy="firm")
+    shop.command("createUser", "clerk", pwd="first", roles=["read"])
+    archive = ("--uri", members.full_uri, f"--archive={tmp_path}/archive")
+    for dump, restore in [
+        ((), ()),
+        (("--db=shop", "--dumpDbUsersAndRoles"), ("--db=shop", "--restoreDbUsersAndRoles")),
+    ]:
+        run("mongodump", *archive, *dump)
+        shop.command("dropUser", "clerk")
+        shop.command("createUser", "later", pwd="second", roles=[])
+        run("mongorestore", *archive, "--drop", "--stopOnError", *restore)
+        assert [user["user"] for user in shop.command("usersInfo")["users"]] == ["clerk"]
+        clerk = members.new_client(username="clerk", password="first", authSource="shop")
+        assert next(clerk.shop.list_collections())["info"]["clusterBy"] == "firm"
+        assert members.client.admin.list_collection_names() == []
+
+
 def test_export_and_import_keep_documents(members, invoices, tmp_path):
     source = ("--uri", members.full_uri, "--db", "shop", "--collection")
     path = tmp_path / "invoices.json"

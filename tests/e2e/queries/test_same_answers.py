@@ -125,9 +125,9 @@ def test_an_upsert_copies_the_one_value_that_an_or_lists(db, other, inserted):
     assert db.c.find_one({}, {"_id": 0, "n": 0}) == inserted
 
 
-def test_the_collection_of_users_is_refused_and_not_empty(shared_set):
+def test_a_command_that_cannot_read_the_users_does_not_find_them_empty(shared_set):
     with refused(naming="usersInfo"):
-        shared_set.client.admin.system.users.count_documents({})
+        shared_set.client.admin.system.users.distinct("user")
 
 
 def test_a_day_whose_midnight_occurs_twice_begins_at_the_first(db):

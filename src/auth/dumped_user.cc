@@ -1,0 +1,48 @@
+#include "auth/dumped_user.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "bson/builder.h"
+#include "bson/fields.h"
+
+namespace underway::auth {
+
+using bson::Field;
+
+bson::Document Dump(const User& user) {
+  constexpr uint8_t kUuid = 4;
+  const Credential& credential = user.credential;
+  bson::Builder out;
+  out.Add("_id", User::Id(user.database, user.name)).Add("userId", bson::Binary{user.uuid, kUuid});
+  out.Add("user", user.name).Add("db", user.database).Open("credentials").Open(kMechanism);
+  out.Add("iterationCount", credential.iterations).Add("salt", Base64(credential.salt));
+  out.Add("storedKey", Base64(credential.stored_key));
+  out.Add("serverKey", Base64(credential.server_key)).Close().Close().OpenArray("roles");
+  for (const Role& role : user.roles) {
+    out.PushOpen().Add("role", role.name).Add("db", role.database).Close();
+  }
+  return out.Close().Finish();
+}
+
+User FromDump(bson::View dumped) {
+  if (!bson::Optional(dumped, "customData", bson::ToDocument).value_or(bson::View()).empty() ||
+      !bson::Optional(dumped, "authenticationRestrictions", bson::ToArray).value_or(bson::View()).empty()) {
+    Fail(Code::kNotImplemented, "customData and authenticationRestrictions are not supported");
+  }
+  const auto secrets =
+      bson::Optional(ToDocument(Field(dumped, "credentials")), kMechanism, bson::ToDocument);
+  if (!secrets) Fail(Code::kNotImplemented, "it has no password for {}", kMechanism);
+  const auto text = [&](std::string_view name) { return ToString(Field(*secrets, name)); };
+  User user{.database = std::string(ToString(Field(dumped, "db"))),
+            .name = std::string(ToString(Field(dumped, "user"))),
+            .credential = Credential::Parse(ToInteger(Field(*secrets, "iterationCount")),
+                                                 text("salt"), text("storedKey"), text("serverKey"))};
+  for (const bson::Element& element : ToArray(Field(dumped, "roles"))) {
+    const bson::View role = ToDocument(element);
+    user.roles.emplace_back(ToString(Field(role, "role")), ToString(Field(role, "db")));
+  }
+  return user;
+}
+
+}  // namespace underway::auth

@@ -1,0 +1,14 @@
+// A user as a document of MongoDB's admin.system.users, which is what a dump holds.
+#pragma once
+
+#include "auth/user.h"
+
+namespace underway::auth {
+
+inline constexpr int32_t kDumpedSchemaVersion = 5;
+
+bson::Document Dump(const User& user);
+// All but its uuid. Throws if it has anything that a User cannot hold, such as an unknown role.
+User FromDump(bson::View dumped);
+
+}  // namespace underway::auth
