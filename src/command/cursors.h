@@ -61,7 +61,8 @@ class Cursors {
   // error.
   int64_t Add(std::shared_ptr<Cursor> cursor);
 
-  // Lends a cursor until Return or Close. Throws if it is gone, in use or another's.
+  // Lends a cursor until Return or Close. Throws if it is gone, in use or another's. If
+  // another request closes it meanwhile, that kills the Operation that is current now.
   std::shared_ptr<Cursor> Borrow(int64_t id, std::string_view ns, std::string_view owner,
                                  std::string_view session);
   void Return(int64_t id, Cursor& cursor);
@@ -83,7 +84,7 @@ class Cursors {
     Clock::time_point opened;
     Clock::time_point last_used;
     size_t bytes = 0;
-    bool in_use = false;
+    Operation* borrower = nullptr;
   };
 
   using Entries = std::map<int64_t, Entry>;
