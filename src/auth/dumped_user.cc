@@ -27,7 +27,9 @@ bson::Document Dump(const User& user) {
 
 User FromDump(bson::View dumped) {
   if (!bson::Optional(dumped, "customData", bson::ToDocument).value_or(bson::View()).empty() ||
-      !bson::Optional(dumped, "authenticationRestrictions", bson::ToArray).value_or(bson::View()).empty()) {
+      !bson::Optional(dumped, "authenticationRestrictions", bson::ToArray)
+           .value_or(bson::View())
+           .empty()) {
     Fail(Code::kNotImplemented, "customData and authenticationRestrictions are not supported");
   }
   const auto secrets =
@@ -37,7 +39,7 @@ User FromDump(bson::View dumped) {
   User user{.database = std::string(ToString(Field(dumped, "db"))),
             .name = std::string(ToString(Field(dumped, "user"))),
             .credential = Credential::Parse(ToInteger(Field(*secrets, "iterationCount")),
-                                                 text("salt"), text("storedKey"), text("serverKey"))};
+                                            text("salt"), text("storedKey"), text("serverKey"))};
   for (const bson::Element& element : ToArray(Field(dumped, "roles"))) {
     const bson::View role = ToDocument(element);
     user.roles.emplace_back(ToString(Field(role, "role")), ToString(Field(role, "db")));

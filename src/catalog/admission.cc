@@ -46,7 +46,8 @@ void Check(const Collection& collection, const ReplaceIndex& change) {
 void CheckNewName(std::string_view ns) {
   if (ns.starts_with("config.") || ns.starts_with("local.")) {
     Fail(Code::kInvalidNamespace,
-         "cannot create {}: the databases config and local are reserved, and dumps leave them out", ns);
+         "cannot create {}: the databases config and local are reserved, and dumps leave them out",
+         ns);
   }
 }
 

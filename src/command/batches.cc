@@ -110,7 +110,7 @@ void GetMore(Call& call) {
       return EndCursorField(call, id, ns);
     }
   } catch (...) {
-    cursors.Close(id);
+    if (!cursors.Close(id)) Fail(Code::kCursorKilled, "cursor id {} was killed", id);
     throw;
   }
   cursors.Close(id);

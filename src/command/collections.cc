@@ -23,7 +23,8 @@ constexpr std::string_view kFormatInComment = "underwayFormat";
 bson::View DumpedFormat(bson::View create) {
   const bson::Value comment = create["comment"];
   if (!comment.is(bson::Type::kDocument)) return {};
-  return bson::Optional(comment.AsView(), kFormatInComment, bson::ToDocument).value_or(bson::View());
+  return bson::Optional(comment.AsView(), kFormatInComment, bson::ToDocument)
+      .value_or(bson::View());
 }
 
 void Create(Call& call) {

@@ -154,7 +154,8 @@ void Cursors::Expire(Clock::time_point now) {
   FreeEnded();
   timed_out_ += CloseWhere([&](const Entry& entry) {
     const Clock::duration idle = entry.cursor->patient ? kSessionTimeout : limits_.idle;
-    return now - entry.opened > limits_.lifetime || (entry.borrower == nullptr && now - entry.last_used > idle);
+    return now - entry.opened > limits_.lifetime ||
+           (entry.borrower == nullptr && now - entry.last_used > idle);
   });
 }
 

@@ -12,13 +12,13 @@ catalog::Format ParseFormat(Call& call, const bson::Element& version) {
   return ParseFormat(call, version, call.arguments()["clusterBy"]);
 }
 
-catalog::Format ParseFormat(Call& call, const bson::Element& version, const bson::Element& cluster) {
+catalog::Format ParseFormat(Call& call, const bson::Element& version,
+                            const bson::Element& cluster) {
   const int64_t number = ToInteger(version);
   if (number < 1 || number > catalog::kNewestFormat) {
     Fail(Code::kInvalidOptions, "there is no storage format {}", number);
   }
-  const std::string_view cluster_by =
-      cluster.value.IsNullish() ? "" : ToString(cluster);
+  const std::string_view cluster_by = cluster.value.IsNullish() ? "" : ToString(cluster);
   catalog::Format format{static_cast<int>(number), std::string(cluster_by)};
   catalog::CheckFormat(format);
   CheckText(cluster);

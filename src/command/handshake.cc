@@ -118,7 +118,7 @@ void Multiplex(Call& call) {
 void BuildInfo(Call& call) {
   bson::Builder& reply = call.reply();
   reply.Add("version", kProtocolRelease).Add("underwayVersion", UNDERWAY_VERSION);
-  reply.OpenArray("versionArray").Push(7).Push(0).Push(0).Push(0).Close();
+  reply.OpenArray("versionArray").Push(7).Push(0).Push(13).Push(0).Close();
   reply.OpenArray("modules").Close().Add("bits", 64).Add("debug", false);
   reply.Add("maxBsonObjectSize", static_cast<int32_t>(bson::kMaxDocumentBytes));
 }
@@ -127,6 +127,7 @@ void WhatsMyUri(Call& call) { call.reply().Add("you", call.client().connection()
 
 void GetParameter(Call& call) {
   call.reply().Open("featureCompatibilityVersion").Add("version", "7.0").Close();
+  if (call.arguments().Has("authSchemaVersion")) call.reply().Add("authSchemaVersion", 5);
 }
 
 void GetLog(Call& call) {
@@ -182,7 +183,7 @@ std::vector<Command> HandshakeCommands() {
        GetParameter,
        Kind::kLocal,
        Need::kLogin,
-       {"featureCompatibilityVersion"},
+       {"featureCompatibilityVersion", "authSchemaVersion"},
        "",
        kOnAdmin},
   };

@@ -29,7 +29,9 @@ void Find(Call& call) {
 
 void Count(Call& call) {
   const auto system = OpenSystemQuery(call, call.request().Namespace());
-  const int64_t count = system ? system->Count(call.op()) : OpenQuery(call, call.request(), call.arguments()).plan().Count(call.op());
+  const int64_t count =
+      system ? system->Count(call.op())
+             : OpenQuery(call, call.request(), call.arguments()).plan().Count(call.op());
   AddCount(call.reply(), "n", count);
   AddSnapshotTime(call);
 }

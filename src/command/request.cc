@@ -268,7 +268,11 @@ std::string Request::NamespaceOf(std::string_view collection) const {
   if (database == "local" && collection == "oplog.rs") Unsupported("the oplog (local.oplog.rs)");
   if (database == auth::kAdminDatabase &&
       (collection == "system.users" || collection == "system.roles")) {
-    Unsupported(fmt::format("admin.{} (use usersInfo)", collection));
+    constexpr std::string_view kOfDumps[] = {"find",    "count",       "aggregate",
+                                             "getMore", "killCursors", "listIndexes"};
+    if (std::ranges::count(kOfDumps, command->name) == 0) {
+      Unsupported(fmt::format("{} on admin.{} (use usersInfo)", command->name, collection));
+    }
   }
   std::string ns;
   ns.reserve(database.size() + 1 + collection.size());

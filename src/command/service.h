@@ -28,7 +28,8 @@
 namespace underway::command {
 
 // The release of MongoDB whose protocol this is.
-inline constexpr std::string_view kProtocolRelease = "7.0.0";
+// From this one on, mongorestore asks a server to keep empty timestamps.
+inline constexpr std::string_view kProtocolRelease = "7.0.13";
 
 struct Options {
   bool require_login = false;

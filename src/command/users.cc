@@ -188,8 +188,8 @@ User CheckedFromDump(bson::View dumped) try {
   }
   return user;
 } catch (const Error& error) {
-  Fail(error.code(), "no user was restored, because of the user {}: {}", bson::ToJson(dumped["_id"]),
-       error.what());
+  Fail(error.code(), "no user was restored, because of the user {}: {}",
+       bson::ToJson(dumped["_id"]), error.what());
 }
 
 // Visits what the collection holds for `database`, or for all if that is empty.
@@ -273,7 +273,8 @@ void RestoreUsers(Call& call) {
                      database = std::string(ToString(call.arguments()["db"]))] {
     return ReadDumped(users, roles, database);
   };
-  call.service().parse_pool().Post([read, next = call.Await<DumpedUsers>(MergeUsers)] { next(read()); });
+  call.service().parse_pool().Post(
+      [read, next = call.Await<DumpedUsers>(MergeUsers)] { next(read()); });
 }
 
 // Whether usersInfo's first field asks for `user`.
@@ -377,7 +378,13 @@ std::vector<Command> UserCommands() {
       {"grantRolesToUser", GrantRoles, Kind::kChange, Need::kAdmin, {"roles"}},
       {"revokeRolesFromUser", RevokeRoles, Kind::kChange, Need::kAdmin, {"roles"}},
       {"dropUser", DropUser, Kind::kChange, Need::kAdmin},
-      {"_mergeAuthzCollections", RestoreUsers, Kind::kChange, Need::kAdmin, {"tempUsersCollection", "tempRolesCollection", "db", "drop"}, "", kOnAdmin},
+      {"_mergeAuthzCollections",
+       RestoreUsers,
+       Kind::kChange,
+       Need::kAdmin,
+       {"tempUsersCollection", "tempRolesCollection", "db", "drop"},
+       "",
+       kOnAdmin},
       {"usersInfo", UsersInfo, Kind::kRead, Need::kLogin, {"showCredentials", "showPrivileges"}},
   };
 }

@@ -101,6 +101,9 @@ template <class Describe>
 void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Describe describe,
             std::optional<int64_t> now_millis = std::nullopt) {
   const Request& request = call.request();
+  if (call.arguments().Flag("bypassEmptyTsReplacement")) {
+    for (write::Statement& statement : statements) statement.keeps_empty_timestamps = true;
+  }
   write::Request write{.ns = request.Namespace(),
                        .verb = verb,
                        .statements = std::move(statements),
@@ -424,7 +427,7 @@ Arguments DeleteStatement(bson::View statement) {
 }
 
 std::vector<Command> WriteCommands() {
-  // There are no validators, and an empty timestamp is stored as sent: both bypasses always hold.
+  // There are no validators to bypass.
   const auto command = [](std::string_view name, void (*handler)(Call&), std::string_view batch,
                           std::vector<std::string_view> fields) {
     fields.insert(fields.end(), {"bypassDocumentValidation", "bypassEmptyTsReplacement"});

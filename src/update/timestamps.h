@@ -4,6 +4,8 @@
 
 #include <cstdint>
 
+#include "bson/value.h"
+
 namespace underway::update {
 
 // The machine's clock, plus the last correction.
@@ -16,5 +18,8 @@ uint64_t NextTimestamp();
 uint64_t LastTimestamp();
 // Makes all later ones greater than `floor`, whatever the clock says.
 void RaiseTimestamps(uint64_t floor);
+
+// Gives each Timestamp(0, 0) among the top-level fields, other than `_id`, the next timestamp.
+void FillEmptyTimestamps(bson::Document& document);
 
 }  // namespace underway::update

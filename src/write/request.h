@@ -34,6 +34,7 @@ struct Statement {
   bson::Value hint;
   bool multi = false;
   bool upsert = false;
+  bool keeps_empty_timestamps = false;  // Of an inserted document or a replacement.
   Image image = Image::kNone;
   bson::View projection;  // Of the image. It only tells one request from another.
 };
