@@ -43,7 +43,8 @@ def figures_of(report: Report) -> Figures:
     before = report["before"]
     if report["jobs"]:
         (job,) = report["jobs"]
-        figures = {"live, s": job["liveSeconds"], "pause, ms": job["during"]["longestWritePauseMs"]}
+        pause = max(job[period]["longestWritePauseMs"] for period in ("during", "after"))
+        figures = {"live, s": job["liveSeconds"], "pause, ms": pause}
         for way in WAYS:
             figures[f"{way} p99, ms"] = p99 = job["during"][way]["p99Ms"]
             figures[f"{way} p99 / normal"] = p99 / job["normalP99Ms"][way]

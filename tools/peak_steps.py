@@ -89,11 +89,11 @@ class Steps:
         words += [f"{name}={value}" for name, value in flags.items()]
         return pinned(self.generator_cores, words + ([] if audit else ["--no-audit"]))
 
-    def kill_leader(self, members: list[Member], generator: Process) -> str:
+    def kill_leader(self, members: list[Member], generator: Process, log: Path) -> str:
         leader = next(m for m in members if self.ask(m, "hello")["isWritablePrimary"])
-        while not self.ask(leader, "listJobs")["jobs"] and generator.poll() is None:
-            time.sleep(0.1)
-        time.sleep(0.5)
+        while "Building" not in log.read_text() and generator.poll() is None:
+            time.sleep(0.01)
+        time.sleep(0.2)
         leader.kill()
         leader.start()
         began = time.monotonic()
@@ -132,7 +132,7 @@ class Steps:
         timer = ThreadPoolExecutor(1)
         timing = timer.submit(self.time_threads, step, members, generator, path.with_suffix(".log"))
         if step == "kill":
-            note = self.kill_leader(members, generator)
+            note = self.kill_leader(members, generator, path.with_suffix(".log"))
         elif step == "large":
             note = self.send_large_requests(generator)
         generator.wait()

@@ -38,3 +38,11 @@ second takes six or seven cores; the rate itself has not been tried.
   3.2x, since field names dominate. Each invoice now has a 32-byte hash.
 - The demo first kept its rate limit to the end. Members migrate in turns, so that took minutes; it
   now lifts the limit once the crashes have been shown.
+
+## A beat
+
+A timer and a wake-up for each operation were a large part of the generator's cost. A thread with 10,000 operations a second or more now sends and
+receives every 0.2 ms. At 30,000 a second on two threads, in three alternating runs on a busy machine, an operation went from 22.0-23.4 µs to
+17.0-17.4, and the median read from 0.12-0.21 ms to 0.38-0.50. The report shows the generator's own delay, so that it can be told from the set's.
+
+Replies are still validated before they are compared. Without that, a malformed reply could crash the program that is meant to report it.
