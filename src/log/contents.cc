@@ -65,7 +65,7 @@ bool Contents::CutAt(Position first) {
 
 std::string Contents::Summarize() const {
   const Segment& segment = segments.back();
-  const auto own = std::ranges::equal_range(extents_, segment.number, {}, &Extent::segment);
+  const std::vector<Extent> own = ExtentsOf(segment);
   std::string out;
   for (const uint64_t number : {segment.number, segment.bytes, own.size()}) PutVarint(out, number);
   if (own.empty()) return out;
@@ -114,6 +114,11 @@ void Contents::DropSegments(size_t count) {
 const Extent* Contents::Find(Position position) const {
   const auto found = std::ranges::upper_bound(extents_, position, {}, &Extent::end);
   return found != extents_.end() && found->first <= position ? &*found : nullptr;
+}
+
+std::vector<Extent> Contents::ExtentsOf(const Segment& segment) const {
+  const auto own = std::ranges::equal_range(extents_, segment.number, {}, &Extent::segment);
+  return {own.begin(), own.end()};
 }
 
 const Segment& Contents::SegmentOf(const Extent& extent) const {

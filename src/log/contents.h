@@ -7,6 +7,7 @@
 
 #include "base/coding.h"
 #include "log/disk.h"
+#include "log/extent.h"
 #include "log/frame.h"
 
 namespace underway::log {
@@ -20,18 +21,6 @@ struct Segment {
   // The entry at `base` has since been replaced, so the log can never begin at this segment.
   bool base_replaced = false;
 };
-
-// Adjacent frames that hold the entries [first, end), and perhaps later ones since replaced.
-struct Extent {
-  Position first = 0;
-  Position end = 0;
-  uint64_t segment = 0;
-  uint64_t offset = 0;
-  uint64_t bytes = 0;
-};
-
-// Frames and extents close at this size, which bounds the bytes read for one entry.
-inline constexpr size_t kExtentBytes = 256 << 10;
 
 inline constexpr size_t kSummaryLimitBytes = 64 << 10;
 
@@ -59,6 +48,7 @@ class Contents {
 
   // The extent that holds `position`, or null.
   const Extent* Find(Position position) const;
+  std::vector<Extent> ExtentsOf(const Segment& segment) const;
   const Segment& SegmentOf(const Extent& extent) const;
   // How many segments can go while keeping every entry after `limit`, and at least `keep_bytes`.
   // It stops near kTrimStepBytes, since writes wait while segments are removed.

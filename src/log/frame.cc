@@ -1,5 +1,8 @@
 #include "log/frame.h"
 
+#include <zstd.h>
+
+#include "base/check.h"
 #include "base/coding.h"
 #include "base/error.h"
 
@@ -7,6 +10,7 @@ namespace underway::log {
 namespace {
 
 constexpr uint8_t kVersion = 1;
+constexpr int kCompressionLevel = 1;
 
 constexpr size_t kChecksumAt = 8;
 constexpr size_t kVersionAt = 16;  // The checksum covers everything from here.
@@ -109,6 +113,24 @@ std::vector<raft::Entry> DecodeEntries(const raft::Payload& body) {
                        .payload = body.Share(reader.Bytes())});
   }
   return entries;
+}
+
+void PutCompressed(std::string& out, std::string_view bytes) {
+  const size_t start = out.size();
+  out.resize(start + ZSTD_compressBound(bytes.size()));
+  const size_t size =
+      ZSTD_compress(&out[start], out.size() - start, bytes.data(), bytes.size(), kCompressionLevel);
+  CHECK(ZSTD_isError(size) == 0);
+  out.resize(start + size);
+}
+
+std::string Decompress(std::string_view body) {
+  const auto size = ZSTD_getFrameContentSize(body.data(), body.size());
+  std::string bytes(size <= UINT32_MAX ? size : 0, '\0');
+  if (ZSTD_decompress(bytes.data(), bytes.size(), body.data(), body.size()) != bytes.size()) {
+    Fail(Code::kDataCorruptionDetected, "a compressed frame is damaged");
+  }
+  return bytes;
 }
 
 }  // namespace underway::log

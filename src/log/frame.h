@@ -20,6 +20,9 @@ enum class FrameType : uint8_t {
   kOpening = 1,  // First in each segment: all that earlier segments established.
   kState = 2,    // Term and vote.
   kEntries = 3,  // Consecutive entries. They replace any at or after the first.
+  // These two are only in the history.
+  kCompressedEntries = 4,
+  kIndex = 5,
 };
 
 inline constexpr size_t kFrameHeaderBytes = 38;
@@ -66,5 +69,9 @@ Opening DecodeOpening(std::string_view body);
 // The body of a kEntries frame. The decoded entries share `body`.
 void PutEntries(std::string& out, std::span<const raft::Entry> entries);
 std::vector<raft::Entry> DecodeEntries(const raft::Payload& body);
+
+// The body of a kCompressedEntries frame is that of a kEntries frame, under zstd.
+void PutCompressed(std::string& out, std::string_view bytes);
+std::string Decompress(std::string_view body);
 
 }  // namespace underway::log

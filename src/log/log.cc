@@ -156,15 +156,32 @@ std::optional<Position> Log::TrimPoint(Position limit, uint64_t keep_bytes) cons
   return contents_.segments[count].base;
 }
 
-void Log::Trim(Position limit, uint64_t keep_bytes) {
-  const size_t count = contents_.Droppable(limit, keep_bytes);
-  const std::vector dropped(contents_.segments.begin(), contents_.segments.begin() + count);
-  {
-    const std::lock_guard lock(mutex_);
-    contents_.DropSegments(count);
+std::vector<OldSegment> Log::Droppable(Position limit) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<OldSegment> old(contents_.Droppable(limit, 0));
+  Position first = contents_.index.base().position + 1;
+  for (size_t i = 0; i < old.size(); ++i) {
+    const Segment& segment = contents_.segments[i];
+    old[i] = {segment, directory_ / SegmentName(segment.number), first,
+              contents_.ExtentsOf(segment), contents_.segments[i + 1].salt};
+    if (!old[i].extents.empty()) first = old[i].extents.back().end;
   }
-  for (const Segment& segment : dropped) Retire(SegmentName(segment.number));
+  return old;
 }
+
+std::optional<Position> Log::SegmentEnd(Position position) const {
+  const std::lock_guard lock(mutex_);
+  for (const Segment& segment : contents_.segments) {
+    if (!segment.base_replaced && segment.base >= position) return segment.base;
+  }
+  return std::nullopt;
+}
+
+void Log::Trim(Position limit, uint64_t keep_bytes) {
+  Drop(contents_.Droppable(limit, keep_bytes), /*recycle=*/true);
+}
+
+void Log::Release(size_t count) { Drop(count, /*recycle=*/false); }
 
 void Log::RemoveSpares() {
   for (const std::string& name : std::exchange(spares_, {})) disk_.Remove(directory_ / name);
@@ -179,18 +196,28 @@ void Log::RemoveUnused() {
 
 // The directory is synced each time: a spare must not be overwritten under its old name, and the
 // segments that a crash leaves must be consecutive.
-void Log::Retire(const std::string& name) {
-  if (spares_.size() < kMaxSpares) {
-    const std::string spare = name + std::string(kSpareSuffix);
-    disk_.Rename(directory_ / name, directory_ / spare);
-    if (std::ranges::count(spares_, spare) == 0) spares_.push_back(spare);
-  } else {
-    disk_.Remove(directory_ / name);
+void Log::Drop(size_t count, bool recycle) {
+  const std::vector dropped(contents_.segments.begin(), contents_.segments.begin() + count);
+  {
+    const std::lock_guard lock(mutex_);
+    contents_.DropSegments(count);
   }
-  Syncing([&] { disk_.SyncDirectory(directory_); });
+  for (const Segment& segment : dropped) {
+    const std::filesystem::path path = directory_ / SegmentName(segment.number);
+    if (!recycle || !Recycle(path)) disk_.Remove(path);
+    Syncing([&] { disk_.SyncDirectory(directory_); });
+  }
 }
 
-std::vector<raft::Entry> Log::ReadExtent(Position first) const {
+bool Log::Recycle(const std::filesystem::path& path) {
+  if (spares_.size() >= kMaxSpares) return false;
+  const std::string spare = path.filename().string() + std::string(kSpareSuffix);
+  disk_.Rename(path, directory_ / spare);
+  if (std::ranges::count(spares_, spare) == 0) spares_.push_back(spare);
+  return true;
+}
+
+std::vector<raft::Entry> Log::ReadFrom(Position first) const {
   std::unique_lock lock(mutex_);
   const Extent* found = contents_.Find(first);
   if (found == nullptr) return {};
@@ -198,32 +225,21 @@ std::vector<raft::Entry> Log::ReadExtent(Position first) const {
   const Segment segment = contents_.SegmentOf(extent);
   lock.unlock();
 
-  const raft::Payload bytes(ReadOrNothing(*segment.file, extent.offset, extent.bytes));
-  std::vector<raft::Entry> entries;
-  for (size_t at = 0; at < extent.bytes;) {
-    const std::optional<Frame> frame = ParseFrame(bytes.bytes().substr(at), segment.salt);
-    if (!frame) {
-      lock.lock();
-      if (segment.number < contents_.segments.front().number) return {};  // Recycled meanwhile.
-      disk_.Open(directory_ / kSuspectName);
-      Fail(Code::kDataCorruptionDetected, "log segment {} is damaged at byte {}",
-           SegmentName(segment.number), extent.offset + at);
-    }
-    for (raft::Entry& entry : DecodeEntries(bytes.Share(frame->body))) {
-      if (entry.position >= first && entry.position < extent.end) {
-        entries.push_back(std::move(entry));
-      }
-    }
-    at += frame->size();
+  if (auto entries = ReadExtent(*segment.file, segment.salt, extent, first)) {
+    return std::move(*entries);
   }
-  return entries;
+  lock.lock();
+  if (segment.number < contents_.segments.front().number) return {};  // Recycled meanwhile.
+  disk_.Open(directory_ / kSuspectName);
+  Fail(Code::kDataCorruptionDetected, "log segment {} is damaged within bytes {} to {}",
+       SegmentName(segment.number), extent.offset, extent.offset + extent.bytes);
 }
 
 std::vector<raft::Entry> Log::Read(Position first, Position last, size_t max_bytes) const {
   std::vector<raft::Entry> entries;
   size_t bytes = 0;
   while (first <= last) {
-    std::vector<raft::Entry> more = ReadExtent(first);
+    std::vector<raft::Entry> more = ReadFrom(first);
     if (more.empty()) break;
     for (raft::Entry& entry : more) {
       bytes += raft::Weight(entry);
@@ -247,6 +263,11 @@ raft::HardState Log::state() const {
 uint64_t Log::nonce() const {
   const std::lock_guard lock(mutex_);
   return contents_.nonce;
+}
+
+uint64_t Log::first_salt() const {
+  const std::lock_guard lock(mutex_);
+  return contents_.segments.front().salt;
 }
 
 uint64_t Log::sequence() const {

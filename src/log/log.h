@@ -16,6 +16,15 @@
 
 namespace underway::log {
 
+// A segment that the log is about to drop. Its extents hold only committed entries.
+struct OldSegment {
+  Segment segment;
+  std::filesystem::path path;
+  Position first = 0;  // Of its entries, or else of the next segment's.
+  std::vector<Extent> extents;
+  uint64_t next_salt = 0;
+};
+
 class Log {
  public:
   // Takes up what Scan found. Call Begin or Reset before Commit.
@@ -34,10 +43,19 @@ class Log {
 
   // Drops some old segments, keeping every entry after `limit` and at least `keep_bytes`.
   void Trim(Position limit, uint64_t keep_bytes);
+  // Drops this many of the segments that Droppable gave. Their files are linked elsewhere, so they
+  // are not recycled.
+  void Release(size_t count);
+  // Moves the file in, to be overwritten as a segment. False if there are enough such spares.
+  bool Recycle(const std::filesystem::path& path);
   // Gives back the space of the segments that wait to be recycled.
   void RemoveSpares();
   // The base that Trim would leave. Nothing if it would drop no segment.
   std::optional<Position> TrimPoint(Position limit, uint64_t keep_bytes) const;
+  // The segments that Trim would drop with no `keep_bytes`, oldest first.
+  std::vector<OldSegment> Droppable(Position limit) const;
+  // The first base at or after `position` that a trim could leave.
+  std::optional<Position> SegmentEnd(Position position) const;
 
   // Entries from `first` to at most `last`, stopping once `max_bytes` are reached. Empty if the
   // first is not held. Throws Code::kDataCorruptionDetected if its bytes have changed, and then
@@ -47,7 +65,8 @@ class Log {
   raft::LogIndex index() const;
   raft::HardState state() const;
   uint64_t nonce() const;
-  uint64_t sequence() const;  // Rises with every change of entries, term or vote.
+  uint64_t first_salt() const;  // Names the oldest segment.
+  uint64_t sequence() const;    // Rises with every change of entries, term or vote.
   uint64_t BytesAfter(Position position) const;
 
  private:
@@ -58,8 +77,8 @@ class Log {
   void Syncing(Action sync);
   void Pad();
   void RemoveUnused();
-  void Retire(const std::string& name);
-  std::vector<raft::Entry> ReadExtent(Position first) const;
+  void Drop(size_t count, bool recycle);
+  std::vector<raft::Entry> ReadFrom(Position first) const;
 
   Disk& disk_;
   std::filesystem::path directory_;

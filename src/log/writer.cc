@@ -32,6 +32,19 @@ bool Writer::Change(std::function<void(std::shared_ptr<Log>&)> change) {
   return Await({.change = std::move(change)});
 }
 
+void Writer::Discard(const std::filesystem::path& file) {
+  MakeRoom([&](Log& log) {
+    try {
+      std::error_code missing;  // A log that was set aside may have another link to it.
+      if (std::filesystem::hard_link_count(file, missing) == 1) log.Recycle(file);
+    } catch (const Error& error) {
+      LogWarning("{}", error.what());
+    }
+  });
+  std::error_code ignored;  // The next start removes what is left.
+  std::filesystem::remove(file, ignored);
+}
+
 bool Writer::MakeRoom(const std::function<void(Log&)>& change) {
   return Await({.change = [&](std::shared_ptr<Log>& log) { change(*log); }, .makes_room = true});
 }

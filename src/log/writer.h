@@ -36,6 +36,8 @@ class Writer {
   bool Change(std::function<void(std::shared_ptr<Log>&)> change);
   // Likewise, but it also runs while a write waits for room, so it may only drop old files.
   bool MakeRoom(const std::function<void(Log&)>& change);
+  // Has the log recycle a file of the history, or else removes it, on the caller's thread.
+  void Discard(const std::filesystem::path& file);
 
   std::shared_ptr<const Log> log() const;
   bool disk_full() const { return disk_full_; }
