@@ -67,6 +67,7 @@ class Change : public SetOptions {
     bool asked = false;  // After that, finding the change made means that it worked.
     client.Retry([&] {
       const std::string leader = client.Leader();
+      if (asked) RequireNotUndone(ReadConfiguration(client, leader), config.version);
       do {
         config = ReadConfiguration(client, leader);
         const bool listed = std::erase(config.hosts, address_) > 0;
@@ -81,6 +82,16 @@ class Change : public SetOptions {
   }
 
  private:
+  // An attempt whose outcome is unknown may have taken effect, and another command may have undone
+  // it since. That takes two versions. To ask again would then undo that later command.
+  void RequireNotUndone(const Configuration& now, int64_t asked_from) const {
+    const bool listed = std::ranges::count(now.hosts, address_) > 0;
+    if (listed == adds_ || now.version < asked_from + 2) return;
+    Fail(Code::kOperationFailed,
+         "the change is not in effect, and a later request may have replaced it. {}",
+         MembersText(now.hosts));
+  }
+
   // False if it failed for a configuration that has changed since it was read.
   bool Request(Client& client, const std::string& leader, const Configuration& edited) const {
     try {

@@ -39,6 +39,25 @@ def test_a_removal_ends_an_unfinished_addition_and_never_stops_the_set(make_set)
     replica_set.client.shop.invoices.insert_one({})
 
 
+def test_an_addition_that_outlasts_its_leader_does_not_undo_a_later_removal(make_set):
+    replica_set = make_set(3)
+    leader, followers = replica_set.leader(), replica_set.followers()
+    founders = hosts(leader)
+    joiner = f"127.0.0.1:{replica_set.reserve_port()}"
+    with ThreadPoolExecutor() as pool:
+        adding = pool.submit(member_command, replica_set, "add", joiner)
+        wait_until(lambda: all(joiner in hosts(each) for each in followers), "the addition")
+        leader.pause()
+        try:
+            wait_until(lambda: "leader" in [each.role() for each in followers], "a successor")
+            underway("member", "remove", joiner, "--uri", f"mongodb://{followers[0].address}")
+        finally:
+            leader.resume()
+        assert "a later request may have replaced it" in adding.result().stderr
+    assert hosts(replica_set.leader()) == founders
+    assert configuration(replica_set.leader())["version"] == 3
+
+
 def test_commands_that_run_at_once_succeed_only_if_they_hold(make_set):
     replica_set = make_set(5)
     leader, leavers = replica_set.leader(), replica_set.followers()[:2]
