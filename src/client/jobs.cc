@@ -95,11 +95,9 @@ bool HasResultOf(Client& client, bson::View job) {
     return bson::Compare(stats["storageFormat"], job["to"]) == 0 &&
            bson::Compare(stats["clusterBy"], job["clusterBy"]) == 0;
   }
-  // An index that the job was to replace has the name too, but is older.
+  // An index that the job was to replace has the name too.
   const auto is_from_job = [&](const bson::Document& row) {
-    return !IsTruthy(row["building"]) &&
-           bson::Compare(bson::ToDocument(bson::Field(row, "accesses"))["since"], job["started"]) >=
-               0;
+    return !IsTruthy(row["building"]) && bson::Compare(row["jobId"], job["id"]) == 0;
   };
   return IsOf(job, "index", ns) &&
          std::ranges::all_of(StringsIn(job, "indexes"), [&](const std::string& name) {
@@ -155,6 +153,7 @@ SetJobs ListJobs(Client& client, bool with_finished) {
       for (const auto& job : bson::ToArray(bson::Field(reply, "jobs"))) {
         member.jobs.emplace_back(bson::ToDocument(job));
       }
+      member.expiry_held = StringsIn(reply, "expiryHeld");
     } catch (const Error& error) {
       if (!MayRetry(error)) throw;
       member.error = error.what();

@@ -21,6 +21,7 @@ struct MemberJobs {
   Server server;
   std::string error;  // Why there is no answer.
   std::vector<bson::Document> jobs;
+  std::vector<std::string> expiry_held;  // The collections whose TTL indexes a restore has held.
 };
 using SetJobs = std::vector<MemberJobs>;
 

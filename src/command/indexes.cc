@@ -320,7 +320,8 @@ bson::View IdIndexDefinition() {
 }
 
 std::vector<bson::Document> IndexStatistics(Call& call, const store::CollectionView& collection) {
-  const auto describe = [&call](bson::View spec, uint64_t id, int64_t changed_ms, bool ready) {
+  const auto describe = [&call](bson::View spec, uint64_t id, int64_t changed_ms, bool ready,
+                                catalog::JobId job = 0) {
     bson::Builder out;
     out.Add("name", spec["name"]).Add("key", spec["key"]).Add("host", call.member().options().self);
     out.Open("accesses").Add("ops", query::IndexUses(id, changed_ms));
@@ -328,13 +329,14 @@ std::vector<bson::Document> IndexStatistics(Call& call, const store::CollectionV
         .Close()
         .Add("spec", spec);
     if (!ready) out.Add("building", true);
+    if (job != 0) out.Add("jobId", job);
     return out.Finish();
   };
   std::vector<bson::Document> statistics{describe(IdIndexDefinition(), collection.definition().id,
                                                   collection.definition().created_ms, true)};
   for (const catalog::Index& index : collection.definition().indexes) {
-    statistics.push_back(
-        describe(Describe(index), index.id, index.changed_ms, IsReady(collection, index)));
+    statistics.push_back(describe(Describe(index), index.id, index.changed_ms,
+                                  IsReady(collection, index), index.job));
   }
   return statistics;
 }

@@ -113,6 +113,29 @@ def test_watch_judges_a_job_that_the_set_has_forgotten_by_its_result(make_set, a
     assert watch.returncode == (0 if action == "limit" else 1), said
 
 
+def test_a_forgotten_replacement_is_not_judged_by_the_index_that_it_was_to_replace(make_set):
+    members = make_set(1)
+    (member,) = members.members
+    members.client.shop.c.insert_many({"a": n, "b": n} for n in range(3000))
+    members.client.shop.c.create_index("a", name="x")
+    command = [BINARY, "index", "replace", "shop.c", "x", "b", "--docs-per-second", "1"]
+    output = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    with subprocess.Popen([*command, "--uri", members.uri], **output) as replace:
+        try:
+            assert any("%" in line for line in replace.stdout)  # It has seen the job.
+            replace.send_signal(signal.SIGSTOP)
+            members.client.admin.command("controlJob", member.jobs()[0]["id"], action="abort")
+            for number in range(101):
+                members.client.other[f"c{number}"].create_index("a")
+            member.restart()
+            members.leader()
+            replace.send_signal(signal.SIGCONT)
+            said = replace.communicate(timeout=TIMEOUT / 2)[0]
+        finally:
+            replace.kill()
+    assert replace.returncode == 1, said
+
+
 def test_many_failed_builds_leave_the_list_of_jobs_small(make_set):
     members = make_set(1)
     invoices = members.client.shop.invoices
