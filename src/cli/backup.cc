@@ -343,7 +343,9 @@ struct Restore : CommonOptions {
     if (!fs::exists(backup / replica::kLeftOutName)) Verify();
     member::Restore(backup / "store", directory);
     return PrintDone(
-        fmt::format("Restored into {}. Serve it to found a new set.", directory.string()));
+        fmt::format("Restored into {}. Serve it to found a new set. Its TTL indexes and unfinished "
+                    "statements stay held until you resume them.",
+                    directory.string()));
   }
 
   void Verify() const {

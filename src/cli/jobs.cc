@@ -119,7 +119,8 @@ class Control : public SetOptions {
 }  // namespace
 
 void AddJobs(CLI::App& app) {
-  CLI::App& jobs = AddSubcommand(app, "jobs", "See and steer index builds and migrations");
+  CLI::App& jobs =
+      AddSubcommand(app, "jobs", "See and steer index builds, migrations and large statements");
   Add<List>(jobs, "list", "Show each job's progress on each member");
   Add<Watch>(jobs, "watch", "Follow jobs to their end; fails if one aborts");
   Add(jobs, "pause", "Pause a job on every member", Control("pause", "is paused"));

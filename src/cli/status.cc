@@ -79,6 +79,16 @@ bson::Document Ask(Client& client, SetStatus& status, SetStatus::Member& member)
   return reply;
 }
 
+std::string HoldText(std::span<const std::string> collections) {
+  constexpr size_t kNamed = 5;
+  if (collections.empty()) return "";
+  const auto named = collections.first(std::min(collections.size(), kNamed));
+  return fmt::format(
+      "\nExpiry is held since the restore, in {}{}. `underway expiry resume` releases it.\n",
+      Printable(fmt::to_string(fmt::join(named, ", "))),
+      collections.size() > kNamed ? " and others" : "");
+}
+
 struct Status : SetOptions {
   bool Run() const {
     Client client(Uri());
@@ -104,7 +114,9 @@ SetStatus SetStatus::Of(Client& client) {
   SetStatus status{.jobs = client::ListJobs(client, true)};
   for (const client::MemberJobs& member : status.jobs) {
     status.members.push_back({.server = member.server, .note = member.server.error});
-    if (member.server.role == client::Role::kLeader) status.leader = member.server.address;
+    if (member.server.role != client::Role::kLeader) continue;
+    status.leader = member.server.address;
+    status.expiry_held = member.expiry_held;
   }
   bson::Document leaders_view;
   for (Member& member : status.members) {
@@ -142,6 +154,7 @@ bson::Document SetStatus::ToDocument() const {
   out.Add("set", name).Add("term", term);
   leader.empty() ? out.Add("leader", bson::Value::Null()) : out.Add("leader", leader);
   AddStrings(out, "waitingFor", waiting_for);
+  AddStrings(out, "expiryHeld", expiry_held);
   out.OpenArray("members");
   for (const Member& member : members) {
     out.PushOpen().Add("address", member.server.address).Add("role", RoleName(member.server.role));
@@ -165,7 +178,8 @@ std::string SetStatus::Text() const {
                     member.note});
   }
   const std::string running = JobsText(jobs, false);
-  return Printable(title) + "\n" + Table(rows) + (running.empty() ? "" : "\n" + running);
+  return Printable(title) + "\n" + Table(rows) + HoldText(expiry_held) +
+         (running.empty() ? "" : "\n" + running);
 }
 
 std::string JobTitle(bson::View job) {

@@ -4,6 +4,7 @@
 #include "command/writes.h"
 #include "member/member.h"
 #include "store/snapshot.h"
+#include "write/restore_hold.h"
 #include "write/statement_record.h"
 #include "write/writer.h"
 
@@ -58,6 +59,10 @@ void ListJobs(Call& call) {
   }
   call.reply().OpenArray("jobs");
   for (const bson::Document& job : jobs) call.reply().Push(job.view());
+  call.reply().Close().OpenArray("expiryHeld");
+  for (const std::string& ns : write::HeldCollections(*call.member().store().Current())) {
+    if (call.Allows(auth::Level::kRead, DatabaseOf(ns))) call.reply().Push(ns);
+  }
   call.reply().Close();
 }
 
@@ -83,10 +88,13 @@ void ControlStatement(Call& call, int64_t id) {
   const auto job = std::ranges::find(statements, id, &write::StatementProgress::id);
   if (job == statements.end()) Fail(Code::kNoSuchKey, "there is no job {}", id);
   RequireControl(call, auth::Level::kWrite, id, job->ns);
-  if (!std::holds_alternative<catalog::AbortJob>(ParseAction(call.arguments(), id))) {
-    Fail(Code::kIllegalOperation, "job {} is a statement, which can only be aborted", id);
+  const catalog::Change action = ParseAction(call.arguments(), id);
+  write::StatementJobs& jobs = call.member().writer().statement_jobs();
+  if (const auto* control = std::get_if<catalog::ControlJob>(&action)) {
+    jobs.Control(*control, call.AwaitSuccess([](Call&) {}));
+  } else {
+    jobs.Abort(id, call.AwaitSuccess([](Call&) {}));
   }
-  call.member().writer().statement_jobs().Abort(id, call.AwaitSuccess([](Call&) {}));
 }
 
 // It takes the right that starting the job took.
@@ -98,6 +106,10 @@ void ControlJob(Call& call) {
   const bool build = job->kind == catalog::JobKind::kIndex;
   RequireControl(call, build ? auth::Level::kWrite : auth::Level::kAdmin, id, job->ns);
   ChangeCatalog(call, ParseAction(call.arguments(), id));
+}
+
+void ResumeExpiry(Call& call) {
+  call.member().writer().ResumeExpiry(call.AwaitSuccess([](Call&) {}));
 }
 
 void Migrate(Call& call) {
@@ -127,6 +139,7 @@ std::vector<Command> JobCommands() {
        {"action", "docsPerSecond"},
        "",
        kOnAdmin},
+      {"resumeExpiry", ResumeExpiry, Kind::kChange, Need::kAdmin, {}, "", kOnAdmin},
       {"migrate", Migrate, Kind::kChange, Need::kAdmin, {"to", "clusterBy", "docsPerSecond"}},
       {"setDefaultFormat",
        SetDefaultFormat,

@@ -23,6 +23,7 @@
 #include "replica/recovery.h"
 #include "tls/address.h"
 #include "tls/config.h"
+#include "write/restore_hold.h"
 #include "write/writer.h"
 
 namespace underway::member {
@@ -101,6 +102,28 @@ std::unique_ptr<store::Store> TakeOver(const DirectoryLock& directory_lock, cons
   MakeRoomToOpen(replica::Directory(options.directory));
   directory_lock.Stamp(options.set_name, options.self);
   return OpenStore(options, repair);
+}
+
+// Applies the end of the backup's log, if it has one, to the copy in `incoming`, and holds it.
+void PrepareRestoredCopy(const fs::path& incoming, const fs::path& tail) {
+  const fs::path copy = incoming / "store";
+  const fs::path scratch = incoming / "scratch";
+  {
+    store::Store store({.directory = scratch});
+    apply::Applier applier(store, 0);
+    StoreMachine machine(store, applier, [](const auto& install) { install(); });
+    machine.Install(copy);
+    replica::ApplyLogTail(tail, machine);
+    write::HoldRestoredStore(store);
+    machine.Checkpoint(copy);
+  }
+  fs::remove_all(scratch);
+  // A checkpoint is made to be read at once, so not all of it is synced.
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(incoming)) {
+    entry.is_directory() ? log::Disk::Real().SyncDirectory(entry)
+                         : log::Disk::Real().Open(entry)->Sync();
+  }
+  log::Disk::Real().SyncDirectory(incoming);
 }
 
 void KeepFilesPrivate() { umask(S_IRWXG | S_IRWXO); }
@@ -245,15 +268,8 @@ void Restore(const fs::path& backup, const fs::path& directory) {
     log::Disk::Real().Open(copy)->Sync();
     log::Disk::Real().SyncDirectory(copy.parent_path());
   }
+  PrepareRestoredCopy(paths.incoming, tail);
   replica::MoveDurably(paths.incoming, paths.install);
-  if (fs::exists(tail)) {
-    store::Store store({.directory = StorePath(directory_lock.directory())});
-    apply::Applier applier(store, 0);
-    StoreMachine machine(store, applier, [](const auto& install) { install(); });
-    replica::SwitchStore(paths, machine);
-    replica::ApplyLogTail(tail, machine);
-    replica::MakeDirectory(paths.install);  // It tells the first start that this is a new set.
-  }
   replica::LeaveBackupId(backup, paths);
   if (const fs::path origin = backup.parent_path() / replica::kOriginName; fs::exists(origin)) {
     log::Disk::Real().Replace(paths.root / replica::kOriginName,

@@ -14,6 +14,9 @@ namespace {
 constexpr size_t kBatchDocuments = 512;
 constexpr auto kWaitPause = std::chrono::milliseconds(10);
 constexpr auto kFaultPause = std::chrono::seconds(1);
+// A limited job makes up for this much lost time, so that timers and commits do not lower its rate.
+constexpr auto kRateCredit = std::chrono::milliseconds(100);
+constexpr int64_t kLimitedBatchesPerSecond = 20;
 constexpr int64_t kResumesBeforeHold = 3;
 constexpr auto kHoldPerResume = std::chrono::seconds(5);
 constexpr auto kLongestHold = std::chrono::seconds(60);
@@ -83,8 +86,28 @@ void StatementJob::Stop(const Error& reason) {
   operation_.Kill();
 }
 
+void StatementJob::Control(const catalog::ControlJob& control, Done done) {
+  std::unique_lock lock(mutex_);
+  if (!refusal_) {
+    controls_.emplace_back(control, std::move(done));
+    return;
+  }
+  lock.unlock();
+  done(refusal_);
+}
+
+void StatementJob::End(const std::optional<Error>& error, const StatementProgress& progress,
+                       Position position) {
+  std::unique_lock lock(mutex_);
+  refusal_ = error.value_or(Error(Code::kIllegalOperation, fmt::format("job {} has ended", id())));
+  const auto controls = std::exchange(controls_, {});
+  lock.unlock();
+  for (const auto& [control, done] : controls) done(refusal_);
+  ended_(error, progress, position);
+}
+
 void StatementJob::Run() {
-  if (services_.replica.WritableTerm() != term_) return ended_(NotPrimaryError(), progress_, 0);
+  if (services_.replica.WritableTerm() != term_) return End(NotPrimaryError(), progress_, 0);
   try {
     operation_.SetInline(false);
     const Operation::Scope scope(operation_);
@@ -92,8 +115,8 @@ void StatementJob::Run() {
   } catch (const Wait& wait) {
     return wait.position != 0 ? RunAfter(wait.position) : RunAfter(kWaitPause);
   } catch (const Error& error) {
-    if (services_.replica.WritableTerm() != term_) return ended_(NotPrimaryError(), progress_, 0);
-    if (error.code() == Code::kUnauthorized) return ended_(error, {}, 0);
+    if (services_.replica.WritableTerm() != term_) return End(NotPrimaryError(), progress_, 0);
+    if (error.code() == Code::kUnauthorized) return End(error, {}, 0);
     LogWarning("a large statement on {} will try again: {}", progress_.ns, error.what());
     plan_.reset();
     return RunAfter(kFaultPause);
@@ -101,7 +124,7 @@ void StatementJob::Run() {
   plan_.reset();
   services_.Confirm(term_, position_, position_ != 0,
                     [self = shared_from_this()](const std::optional<Error>& error) {
-                      self->ended_(error, self->progress_, self->position_);
+                      self->End(error, self->progress_, self->position_);
                     });
 }
 
@@ -139,11 +162,18 @@ void StatementJob::Step() {
   if (const auto position = pacer_.Blocker(services_.replica.applied())) {
     throw Wait{*position, "the set is overloaded"};
   }
+  if (LogControl()) return;
   if (services_.RefusalOf(definition_.verb)) throw Wait{0, "the disks are nearly full"};
   if (resuming_) return LogResume();
   // Before the draft is opened, since the overlay keeps all that is logged while one is.
   std::optional<Error> error = Attempt([&] {
     progress_.ns = Find(*services_.store.Current(), progress_.collection).ns;  // It may be renamed.
+    if (progress_.paused) {
+      // A pause may last for days, and a snapshot keeps every replaced document on disk.
+      plan_.reset();
+      planned_at_.reset();
+      throw Wait{0, "the job is paused"};
+    }
     if (Clock::now() < held_until_) throw Wait{0, "the job is held"};
     if (!plan_) Plan();
     while (walk_->wants_more() && walk_->ahead().size() < kBatchDocuments) {
@@ -172,7 +202,30 @@ void StatementJob::Step() {
     progress_ = std::move(next);
   } else if (Log(draft, std::move(next)) && visited > 0) {
     walk_->Advance(visited);
+    if (const int64_t rate = progress_.docs_per_second; rate > 0) {
+      held_until_ = std::max(held_until_, Clock::now() - kRateCredit) +
+                    Clock::duration(std::chrono::seconds(visited)) / rate;
+    }
   }
+}
+
+// False if none is waiting.
+bool StatementJob::LogControl() {
+  std::unique_lock lock(mutex_);
+  if (controls_.empty()) return false;
+  const auto [control, done] = controls_.front();
+  lock.unlock();
+  StatementProgress next = progress_;
+  next.paused = control.paused.value_or(next.paused);
+  next.restored &= next.paused;
+  next.docs_per_second = control.docs_per_second.value_or(next.docs_per_second);
+  Draft draft(services_.sequencer, term_, "");
+  if (!Log(draft, std::move(next))) return true;
+  lock.lock();
+  controls_.pop_front();
+  lock.unlock();
+  services_.replica.AwaitCommitted(term_, position_, done);
+  return true;
 }
 
 // A statement that kills the process would kill each leader at once, and leave none to take an
@@ -181,7 +234,8 @@ void StatementJob::Step() {
 void StatementJob::LogResume() {
   StatementProgress next = progress_;
   ++next.resumes;
-  const int64_t excess = ++next.resumes_in_vain - kResumesBeforeHold;
+  if (!next.paused) ++next.resumes_in_vain;
+  const int64_t excess = next.resumes_in_vain - kResumesBeforeHold;
   Draft draft(services_.sequencer, term_, "");
   if (!Log(draft, std::move(next))) return;
   resuming_ = false;
@@ -239,7 +293,11 @@ bool StatementJob::IsAsPlanned(std::string_view id_key, bson::View document) con
 
 // If it throws, `next` still agrees with `draft`.
 void StatementJob::Visit(Draft& draft, StatementProgress& next) {
-  for (const bson::Document& id : walk_->ahead() | std::views::take(batch_limit_)) {
+  size_t limit = batch_limit_;
+  if (next.docs_per_second > 0) {
+    limit = std::clamp<size_t>(next.docs_per_second / kLimitedBatchesPerSecond, 1, limit);
+  }
+  for (const bson::Document& id : walk_->ahead() | std::views::take(limit)) {
     if (draft.weight() >= pacer_.EntryWeight()) return;
     const std::string id_key = bson::Key(id["_id"]);
     std::optional<StatementResult> ran = RunOn(draft, *action_, id_key);

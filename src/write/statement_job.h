@@ -6,10 +6,12 @@
 // goes on, here or on the next leader.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
 
+#include "catalog/change.h"
 #include "query/find.h"
 #include "write/action.h"
 #include "write/statement_record.h"
@@ -37,6 +39,9 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   int64_t id() const { return id_; }
   // Makes it end with `reason`, unless it finishes first.
   void Stop(const Error& reason);
+  // Has it log the pause or the limit before its next document. `done` runs once that has
+  // committed, or with an error if the job ends first.
+  void Control(const catalog::ControlJob& control, Done done);
   // Cuts a long scan short once the term is over.
   void Interrupt() { operation_.Kill(); }
 
@@ -46,6 +51,8 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   void RunAfter(Clock::duration pause);
   void Step();
   void LogResume();
+  bool LogControl();
+  void End(const std::optional<Error>& error, const StatementProgress& progress, Position position);
   void Plan();
   void Visit(Draft& draft, StatementProgress& next);
   bool IsAsPlanned(std::string_view id_key, bson::View document) const;
@@ -77,6 +84,8 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
 
   std::mutex mutex_;
   std::optional<Error> stop_;
+  std::deque<std::pair<catalog::ControlJob, Done>> controls_;  // Not yet logged.
+  std::optional<Error> refusal_;                               // Of controls, once it has ended.
 };
 
 }  // namespace underway::write

@@ -99,10 +99,30 @@ void StatementJobs::Abort(int64_t id, Done done) {
     entry->job->Stop({Code::kInterrupted, "the job was aborted"});
     return entry->waiters.push_back(std::move(done));
   }
-  const bool ended = term != 0 && resumed_ == term;
+  const Error error = NotRunning(term, id);
   lock.unlock();
-  done(ended ? Error(Code::kIllegalOperation, fmt::format("job {} has ended", id))
-             : NotPrimaryError());
+  done(error);
+}
+
+void StatementJobs::Control(const catalog::ControlJob& control, Done done) {
+  // An older leader would ignore a pause or a limit.
+  if (!services_.replica.AllMembersRead(kSetVersion7) &&
+      (control.paused.value_or(false) || control.docs_per_second)) {
+    return done(Error(Code::kIllegalOperation,
+                      "to pause or limit a statement, every member must run 0.6.0 or later"));
+  }
+  const Term term = services_.replica.WritableTerm();
+  std::unique_lock lock(mutex_);
+  const auto entry = Find(term, control.job);
+  const std::shared_ptr<StatementJob> job = entry == entries_.end() ? nullptr : entry->job;
+  const Error error = NotRunning(term, control.job);
+  lock.unlock();
+  job ? job->Control(control, std::move(done)) : done(error);
+}
+
+Error StatementJobs::NotRunning(Term term, int64_t id) const {
+  if (term == 0 || resumed_ != term) return NotPrimaryError();
+  return {Code::kIllegalOperation, fmt::format("job {} has ended", id)};
 }
 
 void StatementJobs::OnTermChange() {

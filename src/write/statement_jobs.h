@@ -11,7 +11,7 @@
 
 #include "base/error.h"
 #include "base/operation.h"
-#include "catalog/catalog.h"
+#include "catalog/change.h"
 #include "write/request.h"
 
 namespace underway::expr {
@@ -47,6 +47,8 @@ class StatementJobs {
 
   // Stops a job, on the leader. `done` runs once it has ended.
   void Abort(int64_t id, Done done);
+  // Pauses, resumes or limits one. `done` runs once that has committed.
+  void Control(const catalog::ControlJob& control, Done done);
 
   // Call it when a term begins or ends: takes over what earlier leaders left, or lets go.
   void OnTermChange();
@@ -62,6 +64,7 @@ class StatementJobs {
   void Resume(Term term);
   void Remove(Entries::iterator entry, const std::optional<Error>& error);
   Entries::iterator Find(Term term, int64_t id);
+  Error NotRunning(Term term, int64_t id) const;
 
   Services& services_;
   std::mutex mutex_;

@@ -39,6 +39,9 @@ void Fields(StatementProgress& p, auto&& field) {
   field("error", p.error);
   field("followsForgotten", p.follows_forgotten);
   field("atomic", p.atomic);
+  field("paused", p.paused);
+  field("restored", p.restored);
+  field("docsPerSecond", p.docs_per_second);
 }
 
 namespace {
@@ -159,8 +162,13 @@ void StageProgress(Draft& draft, StatementProgress progress) {
     draft.StageSession(KeyOf(kDefinitionTag, progress.id), "");
     progress.range = {};
   }
-  draft.StageSession(KeyOf(kProgressTag, progress.id),
-                     MakeRecord(kNeverExpires, bson::EncodeRecord(progress, kVersion).bytes()));
+  auto [key, value] = ProgressRecord(progress);
+  draft.StageSession(std::move(key), std::move(value));
+}
+
+std::pair<std::string, std::string> ProgressRecord(const StatementProgress& progress) {
+  return {KeyOf(kProgressTag, progress.id),
+          MakeRecord(kNeverExpires, bson::EncodeRecord(progress, kVersion).bytes())};
 }
 
 StatementDefinition ReadDefinition(const store::Snapshot& snapshot, int64_t id) {
@@ -193,6 +201,9 @@ bson::Document DescribeStatement(const StatementProgress& progress) {
   out.Add("docsMatched", progress.matched).Add("docsChanged", progress.changed());
   out.Add("docsRedone", int64_t{0}).Add("resumes", progress.resumes);
   if (progress.finished_ms) out.Add("finished", bson::Date{*progress.finished_ms});
+  const bool paused = progress.paused && !progress.finished_ms;
+  out.Add("paused", paused).Add("docsPerSecond", progress.docs_per_second);
+  if (paused && progress.restored) out.Add("note", "held since the restore: resume or abort it");
   if (progress.atomic) out.Add("atomic", true);
   if (progress.follows_forgotten) out.Add("earlierJobsForgotten", true);
   if (progress.error) {

@@ -58,6 +58,9 @@ struct StatementProgress {
   std::optional<Error> error;      // Why it stopped early.
   bool follows_forgotten = false;  // Statements that began before it are no longer kept.
   bool atomic = false;             // It asked for a job, and was small enough to need none.
+  bool paused = false;
+  bool restored = false;        // It is paused because its set was restored from a backup.
+  int64_t docs_per_second = 0;  // 0 is unlimited.
 
   int64_t changed() const { return verb == Verb::kDelete ? matched : modified; }
 };
@@ -73,6 +76,8 @@ void StageStart(Draft& draft, const StatementDefinition& definition, StatementPr
 void StageAtomic(Draft& draft, StatementProgress progress, size_t kept = kKeptStatements);
 // A finished statement loses its definition and its range.
 void StageProgress(Draft& draft, StatementProgress progress);
+// The key and the value that StageProgress stores.
+std::pair<std::string, std::string> ProgressRecord(const StatementProgress& progress);
 
 // Of a statement that is known to be running.
 StatementDefinition ReadDefinition(const store::Snapshot& snapshot, int64_t id);

@@ -4,6 +4,7 @@
 #include "update/timestamps.h"
 #include "write/execution.h"
 #include "write/expiry.h"
+#include "write/restore_hold.h"
 #include "write/services.h"
 #include "write/sessions.h"
 
@@ -43,6 +44,24 @@ void ExpireSessions(Services& services, SessionClock& clock) {
   } catch (const Error& error) {
     LogInfo("old sessions expire later: {}", error.what());
   }
+}
+
+void LogExpiryResume(Services& services, Term term, Clock::time_point since, const Done& done) {
+  const auto retry = [&services, term, since, done] {
+    LogExpiryResume(services, term, since, done);
+  };
+  Sequenced sequenced;
+  try {
+    Draft draft(services.sequencer, term, "");
+    StageExpiryResume(draft);
+    sequenced = draft.Submit();
+    if (sequenced.verdict != Verdict::kAccepted) throw HeldBack();
+  } catch (const Wait& wait) {
+    return services.Park(term, wait, since, retry, done);
+  } catch (const Error& error) {
+    return done(error);
+  }
+  services.replica.AwaitCommitted(term, sequenced.position, done);
 }
 
 }  // namespace
@@ -108,6 +127,12 @@ Pinner& Writer::pinner() { return services_->pinner; }
 void Writer::Change(catalog::Change change, std::function<void(ChangeOutcome)> done,
                     Precondition precondition) {
   services_->changes.Add(std::move(change), std::move(done), std::move(precondition));
+}
+
+void Writer::ResumeExpiry(Done done) {
+  services_->quick.Post([this, done = std::move(done)] {
+    LogExpiryResume(*services_, services_->replica.WritableTerm(), Clock::now(), done);
+  });
 }
 
 void Writer::Pin(std::function<void(ChangeOutcome)> done) {

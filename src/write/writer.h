@@ -74,6 +74,9 @@ class Writer {
   void Change(catalog::Change change, std::function<void(ChangeOutcome)> done,
               Precondition precondition = nullptr);
 
+  // Ends the hold on a restored set's TTL indexes. See restore_hold.h.
+  void ResumeExpiry(Done done);
+
   // Logs effect::Pin.
   void Pin(std::function<void(ChangeOutcome)> done);
 

@@ -15,7 +15,7 @@
  * @typedef {{age: number, read?: number, write?: number}} Sample Seconds ago, and p99 in ms.
  * @typedef {{name: string, health: string, error?: string, waitingFor?: string[],
  *   members?: Member[], jobs?: Job[], latency: Sample[], load?: Load[],
- *   shapes?: Shape[]}} ReplicaSet
+ *   shapes?: Shape[], expiryHeld?: string[]}} ReplicaSet
  * @typedef {Node | string} Child
  */
 
@@ -236,6 +236,7 @@ function detail(set) {
       {},
       make("h2", {}, set.error ?? `Members${waiting}`),
       table(headings, rows),
+      ...(set.expiryHeld?.length ? [make("p", {}, "Expiry is held since the restore.")] : []),
       ...(set.jobs ?? []).flatMap(jobDetail),
     ),
     make("div", {}, make("h2", {}, "p99 latency"), plot(set.latency, 420, 170, true)),

@@ -120,7 +120,7 @@ def test_an_operator_stops_it_with_a_count(shared_set, db, how):
         "aborted",
         changed,
     )
-    with pytest.raises(OperationFailure, match="can only be aborted"):
+    with pytest.raises(OperationFailure, match="has ended"):
         admin.command("controlJob", job["id"], action="pause")
 
 

@@ -1,0 +1,62 @@
+#include "write/restore_hold.h"
+
+#include <algorithm>
+
+#include "base/coding.h"
+#include "store/batch.h"
+#include "store/step.h"
+#include "write/sessions.h"
+#include "write/statement_record.h"
+
+namespace underway::write {
+namespace {
+
+// Among the session records, whose own keys are longer.
+constexpr std::string_view kKey = "\xff\xffheld";
+
+}  // namespace
+
+void HoldRestoredStore(store::Store& store) {
+  store.Run([](store::Step& step) {
+    std::string ids;
+    for (const auto& [ns, collection] : step.before().catalog().collections) {
+      for (const catalog::Index& index : collection->indexes) {
+        if (index.spec.expire_after_seconds) PutFixed(ids, index.id);
+      }
+    }
+    if (!ids.empty()) step.batch().SetSessionRecord(kKey, MakeRecord(kNeverExpires, ids));
+    for (StatementProgress& progress : ListStatements(step.before())) {
+      if (progress.finished_ms) continue;
+      progress.paused = progress.restored = true;
+      const auto [key, value] = ProgressRecord(progress);
+      step.batch().SetSessionRecord(key, value);
+    }
+  });
+  store.Barrier();
+}
+
+std::vector<catalog::IndexId> HeldIndexes(const store::Snapshot& snapshot) {
+  std::vector<catalog::IndexId> ids;
+  if (const auto record = snapshot.SessionRecord(kKey)) {
+    for (Reader in(BodyOfRecord(*record)); !in.done();) ids.push_back(in.Fixed<catalog::IndexId>());
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+std::vector<std::string> HeldCollections(const store::Snapshot& snapshot) {
+  std::vector<std::string> names;
+  if (snapshot.catalog().expiring.empty()) return names;
+  const std::vector<catalog::IndexId> ids = HeldIndexes(snapshot);
+  const auto held = [&](const catalog::Index& index) {
+    return index.spec.expire_after_seconds && std::ranges::binary_search(ids, index.id);
+  };
+  for (const auto& [ns, collection] : snapshot.catalog().expiring) {
+    if (std::ranges::any_of(collection->indexes, held)) names.push_back(collection->ns);
+  }
+  return names;
+}
+
+void StageExpiryResume(Draft& draft) { draft.StageSession(std::string(kKey), ""); }
+
+}  // namespace underway::write
