@@ -173,15 +173,24 @@ def test_damage_is_repaired_with_no_operator(make_set, part):
     wait_until(lambda: not (member.dir / "damaged").exists(), "what was set aside to go")
 
 
+def serve_with_a_rotten_table(member):
+    """The table rots while the member is down, or a compaction might just have read it.
+
+    A start reads none of its documents, so the member meets the damage only once it serves.
+    """
+    member.stop()
+    table = largest_table(member)
+    overwrite(table, table.stat().st_size // 4)
+    member.start()
+    member.wait_until_serving()
+
+
 def rot_a_serving_followers_table(make_set):
     members = make_set(3)
     invoices = Invoices(members, count=20000)
     members.wait_until_caught_up()
     member = members.followers()[0]
-    member.stop()
-    members.start()
-    table = largest_table(member)
-    overwrite(table, table.stat().st_size // 4)
+    serve_with_a_rotten_table(member)
     return member, invoices
 
 
@@ -225,9 +234,13 @@ def force_alone(member):
 
 def test_the_last_member_of_a_larger_set_serves_through_damage(make_set):
     """Its --members still names the others."""
-    member, invoices = rot_a_serving_followers_table(make_set)
+    members = make_set(3)
+    invoices = Invoices(members, count=20000)
+    members.wait_until_caught_up()
+    member = members.followers()[0]
     force_alone(member)
     member.wait_until_serving()
+    serve_with_a_rotten_table(member)
     with pytest.raises(OperationFailure):
         list(invoices.on(member).find())
     await_log(member, "This is the only copy")  # By another thread than the one that replied.
