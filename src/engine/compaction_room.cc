@@ -1,6 +1,8 @@
 #include "engine/compaction_room.h"
 
+#include <optional>
 #include <utility>
+#include <vector>
 
 namespace underway::engine {
 namespace {
@@ -9,10 +11,18 @@ using rocksdb::IOStatus;
 
 thread_local bool compacting = false;
 thread_local bool gave_up = false;
-thread_local const std::function<bool()>* condition = nullptr;
+
+// The compaction that a Condition spans.
+struct Conditional {
+  const std::function<bool()>* go_on;
+  std::vector<std::string> tables;
+  bool given_up = false;  // One of its tables failed, so RocksDB uses none of them.
+};
+thread_local std::optional<Conditional> conditional;
 
 IOStatus Note(IOStatus status) {
   gave_up |= status.IsNoSpace();
+  if (conditional) conditional->given_up |= status.IsNoSpace();
   return status;
 }
 
@@ -24,7 +34,7 @@ class Table : public rocksdb::FSWritableFileOwnerWrapper {
   using FSWritableFileOwnerWrapper::Append;
   IOStatus Append(const rocksdb::Slice& data, const rocksdb::IOOptions& options,
                   rocksdb::IODebugContext* debug) override {
-    const bool goes_on = has_room_() && (condition == nullptr || (*condition)());
+    const bool goes_on = has_room_() && (!conditional || (*conditional->go_on)());
     return Note(goes_on ? target()->Append(data, options, debug)
                         : IOStatus::NoSpace("a compaction is put off"));
   }
@@ -42,9 +52,18 @@ void CompactionRoom::OnTableStarted(bool by_compaction) {
 
 bool CompactionRoom::GaveUp() { return std::exchange(gave_up, false); }
 
-CompactionRoom::Condition::Condition(const std::function<bool()>& go_on) { condition = &go_on; }
+CompactionRoom::Condition::Condition(rocksdb::Env& env, const std::function<bool()>& go_on)
+    : env_(env) {
+  conditional = Conditional{.go_on = &go_on};
+}
 
-CompactionRoom::Condition::~Condition() { condition = nullptr; }
+CompactionRoom::Condition::~Condition() {
+  if (conditional->given_up) {
+    for (const std::string& table : conditional->tables)
+      env_.DeleteFile(table).PermitUncheckedError();
+  }
+  conditional.reset();
+}
 
 IOStatus CompactionRoom::NewWritableFile(const std::string& path,
                                          const rocksdb::FileOptions& options,
@@ -52,6 +71,7 @@ IOStatus CompactionRoom::NewWritableFile(const std::string& path,
                                          rocksdb::IODebugContext* debug) {
   IOStatus status = target()->NewWritableFile(path, options, file, debug);
   if (!path.ends_with(".sst") || !std::exchange(compacting, false)) return status;
+  if (conditional) conditional->tables.push_back(path);
   const auto has_room = [this, path] {
     uint64_t free = 0;
     return !GetFreeSpace(path, {}, &free, nullptr).ok() || free > kept_bytes_();

@@ -24,13 +24,18 @@ class CompactionRoom : public rocksdb::FileSystemWrapper {
   // Whether the last such table was given up, or found no room. It says so once.
   static bool GaveUp();
 
-  // While one exists, compactions are also given up unless `go_on` holds.
+  // While one exists, compactions are also given up unless `go_on` holds. It must span one
+  // compaction, and at its end deletes the tables of one that was given up. RocksDB would leave
+  // them for hours if a flush that began earlier is still ending.
   class Condition {
    public:
-    explicit Condition(const std::function<bool()>& go_on);
+    Condition(rocksdb::Env& env, const std::function<bool()>& go_on);
     ~Condition();
     Condition(const Condition&) = delete;
     Condition& operator=(const Condition&) = delete;
+
+   private:
+    rocksdb::Env& env_;
   };
 
   const char* Name() const override { return "underway.room"; }

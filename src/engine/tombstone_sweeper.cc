@@ -111,7 +111,7 @@ bool TombstoneSweeper::Step(rocksdb::DB& db, std::span<rocksdb::ColumnFamilyHand
       in_pieces ? std::max(kLeastTableBytes, std::min(room() / kTablesPerRoom, usual_bytes))
                 : std::max(best.output_table_bytes, usual_bytes);
   const std::function<bool()> go_on = [&room] { return room() > 0; };
-  const CompactionRoom::Condition condition(go_on);
+  const CompactionRoom::Condition condition(*db.GetEnv(), go_on);
   const Partitioning::Cuts cuts(best.cuts);
   std::vector<std::string> made;
   const rocksdb::Status status =
