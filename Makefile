@@ -47,7 +47,7 @@ setup: python
 test: test-unit test-e2e
 
 test-unit: programs
-	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error -j $(UNIT_JOBS)
+	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error --timeout 1800 -j $(UNIT_JOBS)
 
 # TESTS names files or folders, and MARKS is an expression of pytest's marks.
 test-e2e: underway python older-release

@@ -1,6 +1,7 @@
 """Runs every check, or the named stages with the stages that they need."""
 
 import argparse
+import os
 import sys
 
 from graph import Load, Stage, run
@@ -11,11 +12,14 @@ THREADED = (
     "backup,commands,protocol,security,statement_jobs,transactions}.py"
 )
 ASAN = "SANITIZE=asan"
-TSAN = f'SANITIZE=tsan TESTS="$(echo {THREADED})"'
+TSAN = "SANITIZE=tsan"
+ASAN_E2E = f"make test-e2e {ASAN}"
+TSAN_E2E = f'make test-e2e {TSAN} TESTS="$(echo {THREADED})"'
 UNTIMED = "MARKS='not timed'"
-TIMED = "make test-e2e MARKS=timed TEST_JOBS=$((($(nproc) + 7) / 8))"
+TIMED = "MARKS=timed TEST_JOBS=$((($(nproc) + 7) / 8))"
 
-# Stages start in this order, each once those that it needs have passed.
+# Stages start in this order. The heavy tests form two chains, which fill about 60% of the cores:
+# on a full machine a leader can miss its heartbeats, and a test then meets an unplanned election.
 STAGES = [
     Stage("setup", "make setup", Load.COMPUTES),
     Stage("lint", "make lint-quick", Load.COMPUTES, ["setup"]),
@@ -24,16 +28,16 @@ STAGES = [
     Stage("test", f"make test {UNTIMED}", Load.TESTS, ["build"]),
     Stage("asan-build", f"make programs {ASAN}", Load.BACKGROUND, ["setup"], after=["build"]),
     Stage("tsan-build", f"make programs {TSAN}", Load.BACKGROUND, ["setup"], after=["asan-build"]),
-    Stage("known", "make test-known", Load.TESTS, ["build"], after=["test"]),
-    Stage("clients", "make test-clients", Load.TESTS, ["build"], after=["test"]),
-    Stage("install", "tests/install.sh", Load.TESTS, ["build"], after=["clients"]),
-    Stage("asan-e2e", f"make test-e2e {ASAN} {UNTIMED}", Load.TESTS, ["asan-build"]),
+    Stage("asan-e2e", f"{ASAN_E2E} {UNTIMED}", Load.TESTS, ["asan-build"], after=["test"]),
+    Stage("tsan-e2e", f"{TSAN_E2E} {UNTIMED}", Load.TESTS, ["tsan-build"], after=["asan-e2e"]),
     Stage("asan-unit", f"make test-unit {ASAN}", Load.TESTS, ["asan-build"]),
     Stage("tsan-unit", f"make test-unit {TSAN}", Load.TESTS, ["tsan-build"], after=["asan-unit"]),
-    Stage("tsan-e2e", f"make test-e2e {TSAN} {UNTIMED}", Load.TESTS, ["tsan-build"], ["known"]),
-    Stage("timed", TIMED, Load.QUIET, ["build"]),
-    Stage("asan-timed", f"{TIMED} {ASAN}", Load.QUIET, ["asan-build"]),
-    Stage("tsan-timed", f"{TIMED} {TSAN}", Load.QUIET, ["tsan-build"]),
+    Stage("known", "make test-known", Load.TESTS, ["build"], after=["test"]),
+    Stage("clients", "make test-clients", Load.TESTS, ["build"], after=["known"]),
+    Stage("install", "tests/install.sh", Load.TESTS, ["build"], after=["clients"]),
+    Stage("timed", f"make test-e2e {TIMED}", Load.QUIET, ["build"]),
+    Stage("asan-timed", f"{ASAN_E2E} {TIMED}", Load.QUIET, ["asan-build"]),
+    Stage("tsan-timed", f"{TSAN_E2E} {TIMED}", Load.QUIET, ["tsan-build"]),
 ]
 
 
@@ -53,6 +57,8 @@ def main() -> int:
     arguments = parser.parse_args()
     if unknown := set(arguments.stages) - set(names):
         parser.error(f"no stage is named {', '.join(unknown)}; there are {', '.join(names)}")
+    if arguments.keep_going:
+        os.environ["MAKEFLAGS"] = "--keep-going"
     return 0 if run(with_needs(arguments.stages), arguments.keep_going) else 1
 
 
