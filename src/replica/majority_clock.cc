@@ -7,10 +7,11 @@ namespace {
 
 // A delayed message makes a clock look slow, so a lower reading counts only after this long.
 constexpr int64_t kBestReadingMs = 2000;
+// How far a clock is trusted to have gone since it was heard. Members are heard five times as
+// often.
+constexpr int64_t kCarryMs = 1000;
 
-int64_t Bounded(LocalTime now, int64_t least_offset, int64_t most_offset) {
-  const int64_t least = now.steady_ms + least_offset;
-  const int64_t most = now.steady_ms + most_offset;
+int64_t Bounded(LocalTime now, int64_t least, int64_t most) {
   if (now.wall_ms > most + MajorityClock::kToleranceMs) return most;
   return now.wall_ms < least - MajorityClock::kToleranceMs ? least : now.wall_ms;
 }
@@ -32,28 +33,45 @@ void MajorityClock::Hear(const MemberId& member, int64_t wall_ms, LocalTime now)
   if (reading.offset_ms >= kept.offset_ms || now.steady_ms - kept.steady_ms >= kBestReadingMs) {
     kept = reading;
   }
+  kept.last_wall_ms = wall_ms;
   Rank();
 }
 
 void MajorityClock::Rank() {
   std::vector<int64_t> offsets;
+  std::vector<int64_t> heard;
   for (const MemberId& voter : others_) {
     if (const auto found = readings_.find(voter); found != readings_.end()) {
       offsets.push_back(found->second.offset_ms);
+      heard.push_back(found->second.last_wall_ms);
     }
   }
   std::ranges::sort(offsets, std::greater());
+  std::ranges::sort(heard, std::greater());
+  const auto latest = [](const std::vector<int64_t>& all, size_t members, int64_t otherwise) {
+    return members > 0 && members <= all.size() ? all[members - 1] : otherwise;
+  };
   const size_t majority = (others_.size() + 1) / 2 + 1;
-  const size_t backers = std::min(majority - 1, offsets.size());
-  const bool can_outvote = offsets.size() >= majority;
-  reached_ = backers > 0 ? offsets[backers - 1] : kNoBound;
-  least_ = can_outvote ? offsets[majority - 1] : -kNoBound;
-  most_ = can_outvote ? offsets[offsets.size() - majority] : kNoBound;
+  const size_t backers = std::min(majority - 1, heard.size());
+  ceiling_ms_ = latest(heard, backers, kNoBound) + kCarryMs;
+  reached_by_others_ = latest(offsets, majority, -kNoBound);
+  reached_with_own_ = latest(offsets, backers, kNoBound);
+  earliest_median_ = latest(offsets, heard.size() / 2 + 1, -kNoBound);
+  latest_median_ = latest(offsets, heard.size() / 2, kNoBound);
   known_ = backers + 1 == majority;
 }
 
-int64_t MajorityClock::ReachedMillis(LocalTime now) const { return Bounded(now, least_, reached_); }
+int64_t MajorityClock::Carried(LocalTime now, int64_t offset_ms) const {
+  return std::min(now.steady_ms + offset_ms, ceiling_ms_.load());
+}
 
-int64_t MajorityClock::NowMillis(LocalTime now) const { return Bounded(now, least_, most_); }
+int64_t MajorityClock::ReachedMillis(LocalTime now) const {
+  return Bounded(now, Carried(now, reached_by_others_), Carried(now, reached_with_own_));
+}
+
+// The others' silence must not hold dates back, so their upper bound has no ceiling.
+int64_t MajorityClock::NowMillis(LocalTime now) const {
+  return Bounded(now, Carried(now, earliest_median_), now.steady_ms + latest_median_);
+}
 
 }  // namespace underway::replica

@@ -1,7 +1,8 @@
 // The time according to the voters' clocks, so that one wrong clock harms nothing. No I/O.
 //
 // Another member's clock is followed by this member's steady clock from when it was last heard. So
-// it is never overestimated, and a jump of this member's wall clock does not move it.
+// a jump of this member's wall clock does not move it. The steady clock can jump too, as when a
+// virtual machine moves, so a time counts as reached only if it is close to one that was heard.
 #pragma once
 
 #include <atomic>
@@ -36,26 +37,31 @@ class MajorityClock {
   // A time that a majority's clocks have reached, or all that were heard if those are fewer. Use it
   // for what cannot be undone.
   int64_t ReachedMillis(LocalTime now = LocalTime::Now()) const;
-  // The best guess: this member's clock, unless a majority are ahead of it or are behind it.
+  // The best guess: the median of this member's clock and those that it has heard. In a tie it is
+  // the later one, since a document with too early a date would expire too soon.
   int64_t NowMillis(LocalTime now = LocalTime::Now()) const;
 
  private:
   static constexpr int64_t kNoBound = INT64_MAX / 2;
 
   struct Reading {
-    int64_t offset_ms = 0;  // Of the member's wall clock, from this member's steady clock.
-    int64_t steady_ms = 0;  // When it was taken.
+    int64_t offset_ms = 0;     // Of the member's wall clock, from this member's steady clock.
+    int64_t steady_ms = 0;     // When it was taken.
+    int64_t last_wall_ms = 0;  // What the member said last, which may be a later reading.
   };
 
   void Rank();
+  int64_t Carried(LocalTime now, int64_t offset_ms) const;
 
   std::vector<MemberId> others_;
   std::map<MemberId, Reading> readings_;
   std::atomic<bool> known_ = false;
+  std::atomic<int64_t> ceiling_ms_ = kNoBound;  // No later time counts as reached.
   // Offsets, as in a Reading.
-  std::atomic<int64_t> least_ = -kNoBound;   // A majority are here or later, without this member.
-  std::atomic<int64_t> reached_ = kNoBound;  // Likewise with it.
-  std::atomic<int64_t> most_ = kNoBound;     // A majority are here or earlier, without it.
+  std::atomic<int64_t> reached_by_others_ = -kNoBound;  // By a majority without this member.
+  std::atomic<int64_t> reached_with_own_ = kNoBound;    // By enough to make a majority with it.
+  std::atomic<int64_t> earliest_median_ = -kNoBound;    // Between these, its own is the median.
+  std::atomic<int64_t> latest_median_ = kNoBound;
 };
 
 }  // namespace underway::replica

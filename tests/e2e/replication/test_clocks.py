@@ -59,6 +59,20 @@ def test_a_leader_with_a_wrong_clock_expires_only_what_is_old(make_set, shift, j
         assert now.timestamp() - 60 < stamp.time < time.time() + 2
 
 
+def test_a_slow_leader_writes_true_dates_while_a_member_is_down(make_set):
+    members = make_set(3)
+    slow, down = members.followers()
+    down.stop()
+    shift_clock(slow, -DAY)
+    slow.restart()
+    slow.wait_until_serving()
+    make_leader(members, slow)
+    drafts = members.client.shop.drafts
+    drafts.update_one({}, {"$currentDate": {"saved": True}}, upsert=True)
+    saved = drafts.find_one()["saved"].replace(tzinfo=datetime.UTC)
+    assert abs(saved.timestamp() - time.time()) < DAY / 24
+
+
 def test_times_rise_through_a_restart_and_a_force_with_the_clock_put_back(make_set):
     members = make_set(2)
     founded = write(members.client)

@@ -44,6 +44,44 @@ TEST(MajorityClock, DelayedMessagesLeaveTheOwnClockInUse) {
   EXPECT_EQ(clock.ReachedMillis({kTrue + 2500, 2500}), kTrue - kDay);
 }
 
+TEST(MajorityClock, AJumpOfTheSteadyClockReachesNothing) {
+  MajorityClock clock;
+  clock.SetVoters({"b", "c"});
+  for (const char* member : {"b", "c"}) clock.Hear(member, kTrue, {kTrue, 0});
+  for (const int64_t wall_ms : {kTrue, kTrue + kDay}) {
+    EXPECT_LE(clock.ReachedMillis({wall_ms, kDay}), kTrue + 1000);
+  }
+  EXPECT_LE(clock.NowMillis({kTrue, kDay}), kTrue + 1000);
+  const LocalTime later{kTrue + kDay + 9000, kDay + 9000};
+  clock.Hear("b", kTrue + 9000, later);  // The other is never heard again.
+  EXPECT_GE(clock.ReachedMillis(later), kTrue + 9000);
+  EXPECT_LE(clock.ReachedMillis(later), kTrue + 10'000);
+}
+
+TEST(MajorityClock, ASlowClockIsCorrectedThoughAMemberIsDown) {
+  for (const bool was_heard : {false, true}) {
+    MajorityClock clock;
+    clock.SetVoters({"b", "c"});
+    if (was_heard) clock.Hear("c", kTrue, {kTrue - kDay, 0});
+    const LocalTime now{kTrue - kDay + 9000, 9000};
+    clock.Hear("b", kTrue + 9000, now);
+    EXPECT_EQ(clock.NowMillis(now), kTrue + 9000);
+  }
+}
+
+TEST(MajorityClock, OneWrongClockOfThreeThatAreUpMovesNoDate) {
+  for (const int64_t error : {-kDay, kDay}) {
+    for (const bool own : {false, true}) {
+      MajorityClock clock;
+      clock.SetVoters({"b", "c", "d", "e"});
+      const LocalTime now{kTrue + (own ? error : 0), 0};
+      clock.Hear("b", kTrue + (own ? 0 : error), now);
+      clock.Hear("c", kTrue, now);
+      EXPECT_EQ(clock.NowMillis(now), kTrue);
+    }
+  }
+}
+
 TEST(MajorityClock, TheOnlyVoterIsAMajority) {
   MajorityClock clock;
   clock.SetVoters({});
