@@ -111,7 +111,24 @@ auto WithEvaluation(const Tree& tree, bson::View root, Arena& arena, Use use) {
   return use(*tree.root, evaluation);
 }
 
+class PredicateNode final : public Node {
+ public:
+  explicit PredicateNode(std::function<bool(bson::View)> test) : test_(std::move(test)) {}
+
+  bson::Value Evaluate(Evaluation& evaluation) const override {
+    return {bson::Type::kBool, {test_(evaluation.slots[0].AsView()) ? "\1" : "\0", 1}};
+  }
+  void AddFields(FieldSet& fields) const override { fields.whole_document = true; }
+
+ private:
+  std::function<bool(bson::View)> test_;
+};
+
 }  // namespace
+
+Expression Expression::OfPredicate(std::function<bool(bson::View)> test) {
+  return Expression(std::make_shared<Tree>(std::make_unique<PredicateNode>(std::move(test)), 1));
+}
 
 Expression Expression::Parse(bson::Value spec, const Variables& variables) {
   return Expression(std::make_shared<Tree>(ParseTree(spec, variables)));

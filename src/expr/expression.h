@@ -4,6 +4,7 @@
 // Copies are cheap.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -30,6 +31,9 @@ class Expression {
   };
 
   static Expression Parse(bson::Value spec, const Variables& variables = {});
+
+  // For a test of the whole document that the language cannot spell. `test` must be thread-safe.
+  static Expression OfPredicate(std::function<bool(bson::View)> test);
 
   // The result may be missing. It points into `root`, `arena` or this expression.
   bson::Value Evaluate(bson::View root, Arena& arena) const;

@@ -10,6 +10,7 @@
 #include "expr/path.h"
 #include "filter/clause_table.h"
 #include "filter/filter.h"
+#include "filter/json_schema.h"
 #include "filter/operands.h"
 
 namespace underway::filter {
@@ -45,9 +46,9 @@ constexpr std::array<Operator, 15> kOperators = {{
     {"$bitsAnyClear", Op::kBitsAnyClear, CompileBits},
 }};
 
-constexpr std::array<std::string_view, 12> kUnsupported = {
-    "$where",     "$text",          "$jsonSchema", "$sampleRate",  "$near",        "$nearSphere",
-    "$geoWithin", "$geoIntersects", "$within",     "$maxDistance", "$minDistance", "$geoNear"};
+constexpr std::array<std::string_view, 11> kUnsupported = {
+    "$where",         "$text",   "$sampleRate",  "$near",        "$nearSphere", "$geoWithin",
+    "$geoIntersects", "$within", "$maxDistance", "$minDistance", "$geoNear"};
 
 // Operators that stand where a path would.
 constexpr std::array<std::string_view, 10> kPathless = {
@@ -182,6 +183,7 @@ class Parser {
       if (bson::ExactInteger(element.value) != 1) Fail(Code::kFailedToParse, "{} must be 1", name);
       return {.op = name == "$alwaysTrue" ? Op::kAnd : Op::kOr};
     }
+    if (name == "$jsonSchema") return Schema(element);
     if (name != "$expr") Refuse(name, "top level operator");
     if (variables_ == nullptr) {
       Fail(Code::kBadValue, "$expr can only be applied to the top-level document");
@@ -189,6 +191,13 @@ class Parser {
     expr::Expression expression = expr::Expression::Parse(element.value, *variables_);
     memory_.Add(MemoryCharge::kStepBytes + kCopies * expression.ComparedBytes());
     return CompiledNode(Op::kExpr, {}, {.expression = std::move(expression)});
+  }
+
+  // Plans treat it as they do any $expr that no index serves.
+  Node Schema(const Element& element) const {
+    const auto test = [schema = std::make_shared<const JsonSchema>(element, memory_)](
+                          View document) { return schema->Accepts(document.AsDocument()); };
+    return CompiledNode(Op::kExpr, {}, {.expression = expr::Expression::OfPredicate(test)});
   }
 
   Node Clauses(Op op, const Element& element) const {

@@ -199,7 +199,7 @@ std::string Refusal(const bson::Document& spec, bson::View document = {}) {
 }
 
 TEST(FilterTest, NamesWhatItRefuses) {
-  for (const char* name : {"$where", "$text", "$jsonSchema", "$nonsense", "$or"}) {
+  for (const char* name : {"$where", "$text", "$nonsense", "$or"}) {
     EXPECT_THAT(Refusal(bson::Builder().Add(name, "x").Finish()), testing::HasSubstr(name));
   }
   for (const char* name : {"$near", "$geoWithin", "$nonsense", "$in", "$all", "$size", "$mod",
