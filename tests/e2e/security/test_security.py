@@ -60,6 +60,7 @@ BY_ROLE = [
 WHOLE_SET_COMMANDS = {
     *("replSetInitiate", "replSetReconfig", "replSetStepDown", "setDefaultFormat", "currentOp"),
     *("openCheckpoint", "readCheckpoint", "closeCheckpoint", "killAllSessions"),
+    "resumeExpiry",
     "_mergeAuthzCollections",
 }
 # They show no documents, or only what the user owns or may read.
