@@ -11,9 +11,11 @@ An independent, model-run check saw that a server can *fail* the ambiguous one.
 | Probe that connection with TCP keep-alive | Not built | A proxy answers the probe, and each doubt takes seconds |
 | Refuse it only in a session that has skipped a number (chosen) | 1 and 1 | 5 of 5 |
 
-**Why a skip is enough.** Each write takes a new number, as the drivers' specification demands. If two send the same one, then some number was never sent. The first note dismissed this because
+**Why a skip.** Each write takes a new number, as the drivers' specification demands. If two send the same one, then some number was never sent. The first note dismissed this because
 a write that fails before it is sent also leaves a gap. But a false gap only falls back to the second row, and a program that awaits its writes hardly ever leaves one. A session that a member sees
 for the first time, past number 1, counts as having skipped. The doubt lasts ten minutes, since the shared number need not be the one right after the gap.
+
+A skip alone proved too narrow a sign, and [KB762](../bugs/kb762-retry-takes-the-next-number.md) added another.
 
 **In doubt.** A repeat passes if the first attempt was told to retry, or its connection has closed, for which it waits 1 s. It fails at once if that connection has carried a later request, which proves
 that the reply arrived. The error is 117 with `NoWritesPerformed`, so a driver that was truly retrying reports its first, honest error.

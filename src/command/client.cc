@@ -103,6 +103,7 @@ void Client::StampReply() {
 
 void Client::Finish(const Call& call, std::string message, bool streaming) {
   if (!message.empty()) StampReply();
+  link_->answered = link_->requests.load();
   NoteCommand(call.request().command);
   streaming_ = streaming;
   if (!streaming) streamed_counter.reset();

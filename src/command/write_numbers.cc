@@ -2,6 +2,11 @@
 
 namespace underway::command {
 
+bool WriteNumbers::Session::MayBeResent() const {
+  if (!link) return number != 0;
+  return link->answered < request || (!link->open && link->requests == request);
+}
+
 WriteNumbers::Session& WriteNumbers::Shard::Find(uint64_t session) {
   if (const auto found = young.find(session); found != young.end()) return found->second;
   auto kept = old.extract(session);
@@ -13,7 +18,8 @@ WriteNumbers::Verdict WriteNumbers::Claim(Attempt attempt, Clock::time_point now
   Shard& shard = shards_[attempt.session % kShards];
   const std::lock_guard lock(shard.mutex);
   Session& last = shard.Find(attempt.session);
-  if (attempt.number - last.number > 1) last.doubted_until = now + kDoubt;
+  const int64_t step = attempt.number - last.number;
+  if (step > 1 || (step == 1 && last.MayBeResent())) last.doubted_until = now + kDoubt;
   if (now < last.doubted_until) {
     if (attempt.number < last.number) return Verdict::kTooOld;
     if (attempt.number == last.number && last.link) {

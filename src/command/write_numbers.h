@@ -1,9 +1,10 @@
 // Tells a retry from a second write that an asynchronous driver gave the same txnNumber. The stored
 // result cannot, if the two are equal in every byte. Thread-safe. No I/O.
 //
-// Each write takes a new number, so two share one only if their session has skipped another. In
-// such a session a repeated number is a retry only if the first attempt may have failed: it was
-// told to retry, or its connection closed before it carried another request.
+// Each write takes a new number, so two share one only if their session has skipped another, or has
+// gone on from a write that may yet be sent again. In such a session a repeated number is a retry
+// only if the first attempt may have failed: it was told to retry, or its connection closed before
+// it carried another request.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -19,12 +20,13 @@ namespace underway::command {
 
 class WriteNumbers {
  public:
-  // How long after a skip the writes that caused it may still arrive.
+  // How long after such a sign the writes that caused it may still arrive.
   static constexpr std::chrono::minutes kDoubt{10};
 
   // What is known of a connection, also after its end.
   struct Link {
     std::atomic<uint64_t> requests = 0;
+    std::atomic<uint64_t> answered = 0;
     std::atomic<bool> open = true;
   };
   // A connection's latest request.
@@ -50,6 +52,8 @@ class WriteNumbers {
   static constexpr size_t kShards = 32;
 
   struct Session {
+    bool MayBeResent() const;
+
     int64_t number = 0;
     std::shared_ptr<const Link> link;  // Null once it is released.
     uint64_t request = 0;              // Of that link.

@@ -100,3 +100,13 @@ def test_a_retry_passes_after_a_refusal_and_while_its_first_attempt_still_waits(
     with connect_as("nodejs", member) as connection:
         assert connection.command(counter.step(4))["nModified"] == 1
     assert counter.value(member) == 2
+
+
+def test_a_refused_write_that_comes_back_with_the_next_writes_number_is_not_its_retry(make_set):
+    members, counter = make_set(3), Counter()
+    member = members.followers()[0]
+    with connect_as("nodejs", member) as refused, connect_as("nodejs", member) as other:
+        assert refused.command(counter.step(1))["code"] == 10107
+        make_leader(members, member)
+        replies = [each.command(counter.step(2)) for each in (other, refused)]
+    assert sum(reply["ok"] for reply in replies) == counter.value(member) == 1

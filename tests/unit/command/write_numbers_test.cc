@@ -24,6 +24,29 @@ TEST_F(WriteNumbersTest, DoubtBeginsAtASkipAndEnds) {
   EXPECT_EQ(numbers_.Claim({7, 3, other_}, now_ + WriteNumbers::kDoubt), kAdmitted);
 }
 
+TEST_F(WriteNumbersTest, AWriteThatMayBeResentCanTakeTheNextNumber) {
+  const auto repeat_of_next = [&](uint64_t session, const auto& end_first) {
+    const auto link = std::make_shared<WriteNumbers::Link>();
+    link->requests = 1;
+    numbers_.Claim({session, 1, link}, now_);
+    end_first(link);
+    numbers_.Claim({session, 2, one_}, now_);
+    return numbers_.Claim({session, 2, other_}, now_);
+  };
+  EXPECT_EQ(repeat_of_next(1, [](const auto& link) { link->answered = 1; }), kAdmitted);
+  EXPECT_EQ(repeat_of_next(2, [](const auto&) {}), kInDoubt);
+  const auto close = [](const auto& link) {
+    link->answered = 1;
+    link->open = false;
+  };
+  EXPECT_EQ(repeat_of_next(3, close), kInDoubt);
+  const auto refuse = [&](const auto& link) {
+    link->answered = 1;
+    numbers_.Release({4, 1, link});
+  };
+  EXPECT_EQ(repeat_of_next(4, refuse), kInDoubt);
+}
+
 TEST_F(WriteNumbersTest, OnlyTheHolderReleasesANumber) {
   numbers_.Claim({7, 2, one_}, now_);
   numbers_.Release({7, 2, other_});
