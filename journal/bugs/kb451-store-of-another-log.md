@@ -30,3 +30,6 @@ copied again.
 
 **Not covered.** A log that no release after 0.5.0 has opened has no id, and is trusted by its position. So is such a store, within what a log of that
 age held at its upgrade, or until that log has been trimmed and opened again: nothing in the store names its set. `tests/known/test_volumes.py` shows it.
+
+**In 0.6.0.** With a damaged `log/ID`, release 0.5.2 took any store. The [history id](../design/history-id.md) replaces both files, and a damaged one of 0.5.2 is a misfit.
+`test_old_volumes.py` shows it. A log and a store that 0.5.0 or earlier both ran last still match by position alone.

@@ -34,3 +34,6 @@ A survivor that the others did not list still let the force pass if its note was
 **Not covered.** A survivor that runs a release before 0.5.0 does not say that it has lost its log. One that runs 0.5.0 or 0.5.1 judges only a force that it is asked for,
 and only by those that it hears, so nothing protects it from survivors that do not list it.
 With 0.5.1 as that survivor, 30 writes were left only in its saved store. Its vote does not tell how much it holds, and the tests have no earlier release to run.
+
+**In 0.6.0.** A member refuses a peer before 0.5.2, and a candidate counts the vote of a survivor without a log only once its gossip has said
+what it holds. See `UpgradeFloor.GossipTellsTheReleaseAndAnOlderOneHasNoVoteInAForce`.

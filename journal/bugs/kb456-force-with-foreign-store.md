@@ -18,3 +18,6 @@ have all lost their logs, where the foreign store used to win with no refusal.
 **Not covered.** A store that no release since 0.5.0 has run does not name its set. So the older advice now begins "If that store is this
 set's".
 `tests/known/test_volumes.py` shows it.
+
+**In 0.6.0.** A force is refused, with both choices, if a store names no set and another survivor has data.
+See `test_a_force_does_not_prefer_a_store_that_names_no_set`.

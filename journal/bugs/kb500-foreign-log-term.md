@@ -17,3 +17,6 @@ since catching up here does not replace it. If the store was the wrong disk, the
 
 **Not covered.** A wrong log beside an empty store, in a directory that has never been in this set, cannot be told from the member's own.
 `tests/known/test_volumes.py` shows it.
+
+**In 0.6.0.** A log that does not fit keeps its term only if the store or `LOGGED` names its set.
+See `test_a_forced_sets_log_in_an_empty_directory_does_not_stop_another_set`.

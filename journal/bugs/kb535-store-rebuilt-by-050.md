@@ -14,3 +14,5 @@ documents, and with one of the other set's. The two stores have the same marks, 
 **Test.** `test_a_store_that_an_earlier_release_rebuilt_fits_its_log` in `tests/known/test_volumes.py`, which is expected to fail.
 
 **Cost.** One needless copy, and a folder to remove by hand.
+
+**In 0.6.0.** A member of 0.5.0 can no longer run in the set, and a store that 0.6.0 rebuilds has its [history id](../design/history-id.md).

@@ -1,4 +1,4 @@
-# KB680: a harmless force is refused in doubt (open)
+# KB680: a harmless force is refused in doubt
 
 **Found by** an independent, model-run check of the fixes to the store.
 
@@ -16,3 +16,6 @@ The refusal stays. The members report the same here as in KB452, where the force
 **Tests.** `LossyForce.ARefusalInDoubtGivesBothChoicesAndWhatEachLoses`, and the known `test_a_force_that_would_lose_nothing_is_accepted`.
 
 **Cost.** None.
+
+**In 0.6.0.** The store saves its term with its position, so there is no doubt. See `test_a_force_that_loses_nothing_is_accepted_after_a_kill`.
+A store that an earlier release ran last can still be refused in doubt.

@@ -54,6 +54,7 @@ void AddMember(Call& call, const replica::Status& status, const replica::MemberS
       .Add("durablePosition", member.durable.number())
       .Add("voter", member.voter);
   reply.Add("newestFormat", member.newest_format);
+  if (!member.release.empty()) reply.Add("release", member.release);
   if (member.id == status.self) reply.Add("self", true);
 }
 

@@ -15,6 +15,10 @@ struct HardState {
   Term term = 0;
   MemberId vote;              // In `term`. Empty if none.
   bool knows_commit = false;  // This disk has held a committed entry.
+  // The rest is for recovery. See replica/recovery_plan.h.
+  uint64_t epoch_set_id = 0;  // The set from which it learnt the epoch of `term`. Zero if unknown.
+  // A store that this log has brought past here has saved its History.
+  Position stamped_after = kMaxPosition;
 
   bool operator==(const HardState&) const = default;
 };

@@ -97,7 +97,7 @@ bool Election::AbandonForce(uint64_t attempt) {
   if (attempt != force_attempts_ || sponsor_ != node_.self()) return false;
   if (forcing()) Withdraw();
   force_until_ = 0;
-  return !backed_force_ && node_.config().set_version >= kSetVersion6;
+  return !backed_force_;
 }
 
 void Election::BeginForce(std::vector<MemberId> voters, const MemberId& sponsor) {
@@ -145,9 +145,7 @@ void Election::Stand(Term term) {
 void Election::Ask(bool pre_vote, Term term) {
   VoteRequest request{pre_vote, term, node_.index().last(), forcing()};
   if (forcing() || !node_.config().founded()) request.voters = Voters();
-  if (forcing() && sponsor_ != node_.self() && node_.config().set_version >= kSetVersion6) {
-    request.sponsor = sponsor_;
-  }
+  if (forcing() && sponsor_ != node_.self()) request.sponsor = sponsor_;
   (pre_vote ? pre_vote_ : vote_)->granted[node_.self()] = node_.AsSender();
   for (const MemberId& member : Asked(pre_vote)) {
     if (member != node_.self()) node_.Send(member, request);

@@ -28,6 +28,8 @@ class LocalLog {
 
   void SetVote(Term term, MemberId vote);
   void SetKnowsCommit();
+  // Call it just before the SetVote that enters the epoch, which writes both.
+  void SetEpochSet(uint64_t set_id) { state_.epoch_set_id = set_id; }
   void Add(Entry entry);  // As LogIndex::Append.
   void Compact(Position position);
   void Replace(LogIndex index);  // By one that is already on disk.

@@ -79,7 +79,9 @@ class Node::Machine {
     if (!Screen(from, message)) return;
     const Sender& sender = message.sender;
     const auto* request = std::get_if<VoteRequest>(&message.body);
-    if (sender.term > state.term() && !(request && request->pre_vote)) EnterTerm(sender.term);
+    if (sender.term > state.term() && !(request && request->pre_vote)) {
+      EnterTerm(sender.term, sender.set_id);
+    }
 
     if (request != nullptr) {
       if (request->pre_vote && state.config().IsVoter(from)) OnVoterWantsElection();
@@ -98,7 +100,8 @@ class Node::Machine {
 
   // A snapshot may hold entries of a term that this member has not heard of.
   void CatchUpWithOwnLog() {
-    if (state.index().last().term > state.term()) EnterTerm(state.index().last().term);
+    const Term last = state.index().last().term;
+    if (last > state.term()) EnterTerm(last, state.config().set_id);
   }
 
   void Flush() {
@@ -181,10 +184,11 @@ class Node::Machine {
     election.Withdraw();
   }
 
-  void EnterTerm(Term term) {
+  void EnterTerm(Term term, uint64_t set_id) {
     // A follower keeps its timeout: a candidate that cannot win must not hold back one that can.
     if (role() != Role::kFollower) LeaveRole();
     follower.reset();
+    if (EpochOf(term) > EpochOf(state.term())) state.log.SetEpochSet(set_id);
     state.log.SetVote(term, {});
   }
 

@@ -14,6 +14,7 @@ namespace underway::raft {
 // out can reach.
 inline constexpr int kEpochShift = 32;
 inline uint64_t EpochOf(Term term) { return term.number() >> kEpochShift; }
+inline bool BeginsEpoch(Term term) { return term.number() == EpochOf(term) << kEpochShift; }
 inline Term FirstTermOfNextEpoch(Term term) { return Term((EpochOf(term) + 1) << kEpochShift); }
 
 // How long an unanswered request waits before it is made again.

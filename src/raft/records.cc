@@ -106,13 +106,19 @@ std::string EncodeHardState(const HardState& state) {
   PutVarint(out, state.term.number());
   PutBytes(out, state.vote);
   PutVarint(out, state.knows_commit);
+  PutFixed(out, state.epoch_set_id);
+  PutVarint(out, state.stamped_after.number());
   return out;
 }
 
 HardState DecodeHardState(std::string_view bytes) {
   Reader in = OpenRecord(bytes, "the term and vote");
-  return {
+  HardState state{
       .term = Term(in.Varint()), .vote = MemberId(in.Bytes()), .knows_commit = in.Varint() != 0};
+  if (in.done()) return state;
+  state.epoch_set_id = in.Fixed<uint64_t>();
+  state.stamped_after = Position(in.Varint());
+  return state;
 }
 
 }  // namespace underway::raft

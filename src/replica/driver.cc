@@ -12,8 +12,8 @@ namespace underway::replica {
 namespace {
 
 // The first byte of a message on the control and entries lanes. An unknown one is skipped.
-// The transport keeps kPackedTag for itself.
-enum class Topic : uint8_t { kConsensus = 0, kGossip = 1, kRoster = 2, kOrigin = 3 };
+// The transport keeps kPackedTag for itself, and release 0.5.2 also sends 3.
+enum class Topic : uint8_t { kConsensus = 0, kGossip = 1, kRoster = 2 };
 
 constexpr uint64_t kGossipTicks = 4;
 constexpr int64_t kLeastEntriesToRest = 16;
@@ -192,22 +192,24 @@ void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
   Reader reader(frame.bytes());
   const auto topic = reader.Fixed<Topic>();
   if (topic == Topic::kGossip) {
-    namesakes_.OnGossip(from, reader.rest());
     tracker_.OnGossip(from, reader.rest());
   } else if (topic == Topic::kRoster) {
     // Another set learns that this address is no longer its member's.
     if (tracker_.IsOtherSet(namesakes_.OnRoster(from, reader.rest()))) Gossip(from);
-  } else if (topic == Topic::kOrigin) {
-    restored_store_.OnOrigin(from, reader.rest());
   }
-  if (topic != Topic::kConsensus) return;
+  if (topic != Topic::kConsensus || tracker_.IsTooOld(from)) return;
   raft::Message message = raft::DecodeMessage(frame.Share(reader.rest()));
   // The leader takes them for lost, and sends them again.
   const auto* append = std::get_if<raft::Append>(&message.body);
   if (append != nullptr && !append->entries.empty() && !retention_.TakesEntries()) return;
+  // The candidate needs it to count this member's vote, and may not be in this configuration.
+  if (const auto* vote = std::get_if<raft::VoteRequest>(&message.body); vote && vote->forced) {
+    Gossip(from);
+  }
   if (!force_veto_.Admits(from, message, ticks_) || !lost_writes_.Admits(message)) return;
   node_.Use([&](raft::Node& node) {
     if (!namesakes_.Admits(node, from, message)) return;
+    if (!force_veto_.Counts(from, message, node.log())) return;
     using enum RestoredStore::Verdict;
     const auto verdict = restored_store_.Judge(node, from, message);
     if (verdict == kDrop || (verdict == kSaveAndCopy && !lost_writes_.SaveRestored())) return;
@@ -300,14 +302,8 @@ void Driver::CarryOutEffects() {
   if (effects_.write) writer_.Submit(std::move(*effects_.write));
   if (!effects_.apply.empty()) apply_.Submit(effects_.apply);
   for (raft::Outgoing& outgoing : effects_.messages) {
+    if (tracker_.IsTooOld(outgoing.to)) continue;
     const Lane lane = raft::IsBulk(outgoing.message) ? Lane::kEntries : Lane::kControl;
-    if (restored_store_.NeedsOrigin(outgoing.message)) {
-      transport_.Send(outgoing.to, lane, kSmallMessageBytes,
-                      [origin = restored_store_.origin()](std::string& out) {
-                        PutFixed(out, Topic::kOrigin);
-                        out += origin;
-                      });
-    }
     const size_t bytes = RoughBytes(outgoing.message);
     transport_.Send(outgoing.to, lane, bytes,
                     [message = std::move(outgoing.message)](std::string& out) {

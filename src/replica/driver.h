@@ -12,10 +12,10 @@
 #include "base/pool.h"
 #include "replica/better_leader.h"
 #include "replica/copy/catch_up.h"
+#include "replica/force_veto.h"
 #include "replica/goals.h"
 #include "replica/leader_reads.h"
 #include "replica/lineage.h"
-#include "replica/lossy_force.h"
 #include "replica/lost_writes.h"
 #include "replica/namesakes.h"
 #include "replica/recovery.h"
@@ -83,7 +83,7 @@ class Driver {
   Pool loader_;
   Resources resources_;
   Checkpoints checkpoints_;
-  LostWrites lost_writes_{resources_, checkpoints_};
+  LostWrites lost_writes_{resources_, checkpoints_, recovery_.store_history};
   CatchUp catch_up_;
   LeaderReads reads_;
   Goals goals_;

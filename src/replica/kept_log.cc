@@ -3,15 +3,11 @@
 #include <ranges>
 
 #include "log/disk.h"
-#include "replica/number_file.h"
 
 namespace underway::replica {
 namespace {
 
 namespace fs = std::filesystem;
-
-// It lies beside the fresh log, and goes with it.
-constexpr const char* kAstrayName = "ASTRAY";
 
 // `from` is a folder in `to`, or the other way round.
 void LinkFiles(const fs::path& from, const fs::path& to) {
@@ -31,16 +27,12 @@ void LinkFiles(const fs::path& from, const fs::path& to) {
 
 }  // namespace
 
-void KeepLogForItsStore(const Directory& directory, bool astray) {
+void KeepLogForItsStore(const Directory& directory) {
   directory.RemoveKeptLog();
-  log::Disk::Real().Remove(directory.log / kAstrayName);
   MakeDirectory(directory.kept_draft);
   LinkFiles(directory.log, directory.kept_draft);
   MoveDurably(directory.kept_draft, directory.kept);
-  if (astray) WriteNumbers(directory.log / kAstrayName, {});
 }
-
-bool WasKeptAstray(const Directory& directory) { return fs::exists(directory.log / kAstrayName); }
 
 // The fresh log's segments have the higher numbers, and hide the others until its first is gone.
 void PutKeptLogBack(const Directory& directory) {

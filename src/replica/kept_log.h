@@ -10,10 +10,7 @@
 namespace underway::replica {
 
 // Call it before the log is reset. It replaces any log that was kept earlier.
-// `astray` says that the directory is not known to be of the log's set, so that the terms which the
-// fresh log hears may be another set's.
-void KeepLogForItsStore(const Directory& directory, bool astray);
-bool WasKeptAstray(const Directory& directory);
+void KeepLogForItsStore(const Directory& directory);
 
 // Puts the kept log's files in the place of the log's. After a crash, either log is whole.
 void PutKeptLogBack(const Directory& directory);

@@ -5,15 +5,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/logging.h"
-#include "raft/node_state.h"
-
 namespace underway::replica {
 namespace {
-
-// A vote request may overtake the first gossip. But a survivor that does not list this one sends
-// none.
-constexpr uint64_t kMeetingTicks = std::chrono::seconds(3) / raft::kTickInterval;
 
 // The positions of two sets do not compare, and only the operator knows which disk is the wrong
 // one.
@@ -34,7 +27,35 @@ std::optional<Error> RefuseOtherSet(const Status& status, const std::vector<Memb
   return std::nullopt;
 }
 
-// A named survivor that this member does not hear, if any. It hears only those that it lists.
+// For when either side may hold writes that the other lacks. The choice that saves them is first.
+std::string BothChoices(const MemberId& fresh) {
+  return fmt::format(
+      "force the others, then add {0}, which loses any writes that only it holds. It "
+      "first saves its store. Or force {0} alone, then empty the others and add them, "
+      "which loses any that only they hold. Copy their directories before you empty them",
+      fresh);
+}
+
+// A store that release 0.5.0 or earlier ran last does not name its set, so more entries in it may
+// be another set's.
+std::optional<Error> RefuseUnknownSet(const Status& status, const std::vector<MemberId>& named,
+                                      const MemberStatus& fresh) {
+  for (const MemberStatus& member : status.members) {
+    if (&member == &fresh || !member.reachable || !raft::Contains(named, member.id) ||
+        member.durable == 0 || (fresh.data_set_id != 0 && member.data_set_id != 0)) {
+      continue;
+    }
+    const MemberId& unknown = fresh.data_set_id == 0 ? fresh.id : member.id;
+    return Error(Code::kIllegalOperation,
+                 fmt::format("{} has lost its log, and nothing shows that its store is this set's. "
+                             "Either {}",
+                             unknown, BothChoices(unknown)));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
 const MemberId* FindUnheard(const Status& status, const std::vector<MemberId>& named) {
   for (const MemberId& id : named) {
     const auto member = std::ranges::find(status.members, id, &MemberStatus::id);
@@ -42,33 +63,6 @@ const MemberId* FindUnheard(const Status& status, const std::vector<MemberId>& n
   }
   return nullptr;
 }
-
-bool HasStoreWithoutLog(const Status& status) {
-  const auto own = std::ranges::find(status.members, status.self, &MemberStatus::id);
-  return own != status.members.end() && own->log_is_fresh && own->durable > 0;
-}
-
-// A request for a vote tells what gossip would of the candidate's log, but for how much committed.
-void HearCandidate(Status& status, const MemberId& id, uint64_t set_id, raft::LogPoint last) {
-  if (last.term == 0 || FindUnheard(status, {id}) == nullptr) return;
-  std::erase_if(status.members, [&](const MemberStatus& member) { return member.id == id; });
-  status.members.push_back({.id = id,
-                            .reachable = true,
-                            .durable = last.position,
-                            .last_term = last.term,
-                            .data_set_id = set_id});
-}
-
-// For when either side may hold writes that the other lacks. The choice that saves them is first.
-std::string BothChoices(const MemberId& fresh) {
-  return fmt::format(
-      "force the others, then add {0}, which loses any writes that only it holds. From release "
-      "0.5.1 on, it first saves its store. Or force {0} alone, then empty the others and add them, "
-      "which loses any that only they hold. Copy their directories before you empty them",
-      fresh);
-}
-
-}  // namespace
 
 // The newest log leads a forced set, and a fresh one is the oldest, however much its store holds.
 // A log lacks some of that if it ends sooner, or in an earlier term: then its end never committed.
@@ -90,17 +84,13 @@ std::optional<Error> RefuseLossyForce(const Status& status, const std::vector<Me
       committed = std::max(committed, member.applied);
     }
   }
-  if (fresh == nullptr) return std::nullopt;
+  if (fresh == nullptr || fresh->durable == 0) return std::nullopt;
   if (std::optional<Error> refusal = RefuseOtherSet(status, named, *fresh)) return refusal;
+  if (std::optional<Error> refusal = RefuseUnknownSet(status, named, *fresh)) return refusal;
   if (ends.empty()) return std::nullopt;
-  // Releases up to 0.5.0 do not tell their term.
-  const bool untold = std::ranges::min(ends).term == 0;
-  if (untold) {
-    for (raft::LogPoint& end : ends) end.term = fresh_term;
-  }
   const raft::LogPoint newest = std::ranges::max(ends);
   const bool may_hold = fresh->durable <= newest.position && fresh_term <= newest.term;
-  if (may_hold && (fresh->durable <= committed || (!untold && fresh->last_term != 0))) {
+  if (may_hold && (fresh->durable <= committed || fresh->last_term != 0)) {
     return std::nullopt;
   }
   if (const MemberId* unheard = FindUnheard(status, named)) {
@@ -120,35 +110,27 @@ std::optional<Error> RefuseLossyForce(const Status& status, const std::vector<Me
                     "newest log ends at {}. Either {}",
                     fresh->id, committed, fresh->durable, newest.position, BothChoices(fresh->id)));
   }
-  return Error(
-      Code::kIllegalOperation,
-      fmt::format("{0} has lost its log, but its store is at position {1} and the others' "
-                  "logs end {2}. If that store is this set's, keep those writes: force {0} "
-                  "alone, then empty the others and add them",
-                  fresh->id, fresh->durable,
-                  fresh->durable > newest.position ? fmt::format("by {}", newest.position)
-                                                   : "in an earlier term"));
+  return Error(Code::kIllegalOperation,
+               fmt::format("{0} has lost its log, but its store is at position {1} and the others' "
+                           "logs end {2}. To keep those writes, force {0} "
+                           "alone, then empty the others and add them",
+                           fresh->id, fresh->durable,
+                           fresh->durable > newest.position ? fmt::format("by {}", newest.position)
+                                                            : "in an earlier term"));
 }
 
-// Only the newest log can win a force. So a survivor that is not heard cannot make this candidate
-// harmless: if its log is newer it stands itself, and is judged then.
-bool ForceVeto::Admits(const MemberId& from, const raft::Message& message, uint64_t ticks) {
-  const auto* vote = std::get_if<raft::VoteRequest>(&message.body);
-  if (vote == nullptr || !vote->forced || !vote->pre_vote) return true;
-  Status status = tracker_.status();
-  if (HasStoreWithoutLog(status) && FindUnheard(status, vote->voters) != nullptr) {
-    if (!waits_until_) waits_until_ = ticks + kMeetingTicks;
-    if (ticks < *waits_until_) return false;
-  } else {
-    waits_until_.reset();
+// The ends of two logs do not settle it: a later term can lack an entry that a still later one has
+// committed, and terms repeat once a history has been undone.
+std::optional<Error> RefuseOtherHistory(const raft::LogIndex& log, const MemberStatus& fresh) {
+  const Term logged = log.TermAt(fresh.durable).value_or(Term());
+  if (logged == 0 || fresh.last_term == 0 ||
+      (logged == fresh.last_term && log.HistoryAt(fresh.durable).id == fresh.store_history_id)) {
+    return std::nullopt;
   }
-  HearCandidate(status, from, message.sender.set_id, vote->last);
-  const std::optional<Error> refusal = RefuseLossyForce(status, vote->voters);
-  if (refusal && std::exchange(logged_[from], refusal->what()) != refusal->what()) {
-    LogError("this member takes no part in the force while {} stands to lead: {}", from,
-             refusal->what());
-  }
-  return !refusal;
+  return Error(Code::kIllegalOperation,
+               fmt::format("{} has lost its log, and its store holds writes that the newest log "
+                           "lacks. Either {}",
+                           fresh.id, BothChoices(fresh.id)));
 }
 
 }  // namespace underway::replica

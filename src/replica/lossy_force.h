@@ -1,33 +1,23 @@
 // Stops a force that could drop writes which a named survivor holds in a store without a log.
+// No I/O, so the simulator runs it too.
 #pragma once
 
-#include <map>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "base/error.h"
-#include "raft/message.h"
-#include "replica/status_tracker.h"
+#include "raft/log_index.h"
+#include "replica/status.h"
 
 namespace underway::replica {
 
 // Why `named` must not be forced, going by those of them that this member hears.
 std::optional<Error> RefuseLossyForce(const Status& status, const std::vector<MemberId>& named);
 
-// The member that was asked may run an earlier release, or have been asked before the others ran.
-// A force needs every survivor's vote, so each judges it too. For the consensus thread.
-class ForceVeto {
- public:
-  explicit ForceVeto(const StatusTracker& tracker) : tracker_(tracker) {}
+// Why `log` must not lead a force that names `fresh`, a survivor without a log.
+std::optional<Error> RefuseOtherHistory(const raft::LogIndex& log, const MemberStatus& fresh);
 
-  // False for a message that must be dropped. `ticks` have passed since the start.
-  bool Admits(const MemberId& from, const raft::Message& message, uint64_t ticks);
-
- private:
-  const StatusTracker& tracker_;
-  std::optional<uint64_t> waits_until_;     // For gossip. A tick.
-  std::map<MemberId, std::string> logged_;  // The last refusal of each candidate.
-};
+// A named survivor that this member does not hear, if any. It hears only those that it lists.
+const MemberId* FindUnheard(const Status& status, const std::vector<MemberId>& named);
 
 }  // namespace underway::replica

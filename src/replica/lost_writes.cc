@@ -72,10 +72,9 @@ bool LostWrites::AdmitsWithoutLog(const raft::Message& message) {
     if (vote->last.term == 0 && vote->last >= last) fuller_stores_.insert(sender.nonce);
     return true;
   }
-  const StoreTerm& store = resources_.store_term;
-  const bool other_set =
-      store.set_id() != 0 && sender.set_id != 0 && sender.set_id != store.set_id();
-  const bool forced = raft::EpochOf(sender.term) > raft::EpochOf(store.term());
+  const History& store = store_history_;
+  const bool other_set = store.set_id != 0 && sender.set_id != 0 && sender.set_id != store.set_id;
+  const bool forced = raft::EpochOf(sender.term) > raft::EpochOf(store.term);
   if (!(other_set || forced) || fuller_stores_.contains(sender.nonce)) return true;
   if (!saving_.exchange(true) &&
       !resources_.threads.Spawn("lost-writes", [this] { SaveWithoutLog(); })) {

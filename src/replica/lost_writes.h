@@ -13,8 +13,8 @@ namespace underway::replica {
 
 class LostWrites {
  public:
-  LostWrites(Resources& resources, Checkpoints& checkpoints)
-      : resources_(resources), checkpoints_(checkpoints) {}
+  LostWrites(Resources& resources, Checkpoints& checkpoints, const History& store_history)
+      : resources_(resources), checkpoints_(checkpoints), store_history_(store_history) {}
 
   // On the consensus thread. False for a message that must be dropped until the data is saved.
   bool Admits(const raft::Message& message);
@@ -28,6 +28,7 @@ class LostWrites {
 
   Resources& resources_;
   Checkpoints& checkpoints_;
+  const History store_history_;              // At start.
   std::atomic<uint64_t> settled_epoch_ = 0;  // No leader up to this one makes it lose anything.
   std::atomic<bool> saving_ = false;
   std::atomic<bool> saved_restored_ = false;

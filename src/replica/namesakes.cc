@@ -42,12 +42,6 @@ uint64_t Namesakes::OnRoster(const MemberId& from, std::string_view roster) {
   return set_id;
 }
 
-void Namesakes::OnGossip(const MemberId& from, std::string_view gossip) {
-  const auto set_id = Reader(gossip).Fixed<uint64_t>();
-  const auto known = callers_.find(from);
-  if (known == callers_.end() || known->second.set_id != set_id) Remember(from, set_id, true);
-}
-
 void Namesakes::Remember(const MemberId& from, uint64_t set_id, bool ours) {
   if (callers_.size() > kMaxCallers) callers_.clear();
   callers_[from] = {set_id, ours, Clock::now()};

@@ -21,8 +21,6 @@ class Namesakes {
   static void PutRoster(std::string& out, const raft::Config& config);
   // Returns the id of the sender's set.
   uint64_t OnRoster(const MemberId& from, std::string_view roster);
-  // Releases before 0.5 send no roster, and are trusted.
-  void OnGossip(const MemberId& from, std::string_view gossip);
 
   // Whether `node` may see the message. A reply from a set that may be another loses its term.
   bool Admits(const raft::Node& node, const MemberId& from, raft::Message& message);

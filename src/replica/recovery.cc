@@ -5,13 +5,12 @@
 #include "base/coding.h"
 #include "base/error.h"
 #include "base/logging.h"
-#include "raft/node_state.h"
 #include "replica/apply_thread.h"
 #include "replica/base_id.h"
 #include "replica/kept_log.h"
 #include "replica/lineage.h"
-#include "replica/pairing.h"
-#include "replica/store_term.h"
+#include "replica/old_notes.h"
+#include "replica/recovery_plan.h"
 
 namespace underway::replica {
 namespace {
@@ -24,14 +23,7 @@ uint64_t SegmentBytes(const Options& options) {
   return std::clamp<uint64_t>(options.log_retention_bytes / 8, 64 << 10, 64 << 20);
 }
 
-// Whether the log is the one that the mark describes, and reaches it.
-bool Vouches(const log::Mark::Value& mark, const log::Scanned& scanned) {
-  const log::Contents& contents = scanned.contents;
-  return !scanned.lost_tail && contents.nonce == mark.nonce && contents.sequence >= mark.sequence;
-}
-
-// Alone in its set, a member has committed all that its log held. Keep what is left of that.
-void ApplyRemains(const log::Log& log, StateMachine& machine) {
+void ApplyLog(const log::Log& log, StateMachine& machine) {
   constexpr size_t kBatchBytes = 4 << 20;
   const Position last = log.index().last().position;
   History history = log.index().HistoryAt(machine.AppliedPosition());
@@ -40,71 +32,6 @@ void ApplyRemains(const log::Log& log, StateMachine& machine) {
     ApplyEntries(entries, history, machine);
   }
   machine.Sync();
-}
-
-void Explain(const log::Scanned& scanned, bool lost_only_copy, bool behind_mark) {
-  if (!scanned.damage.empty()) {
-    LogError("{} is damaged. {}", scanned.damage,
-             lost_only_copy      ? "No other member holds the writes after the damage"
-             : scanned.lost_tail ? "The rest of the log will come from the other members"
-                                 : "The store already holds its entries");
-  } else if (lost_only_copy) {
-    LogError("this disk lacks writes that this member acknowledged, and no other member has them");
-  } else if (behind_mark) {
-    LogWarning("this disk is older than the one that this member last ran on");
-  }
-}
-
-// A sync that fails here may be the only report that the last run's write never reached the device.
-log::Scanned ScanOrUnmark(const fs::path& path, Position applied, log::Mark& mark) {
-  try {
-    return log::Scan(log::Disk::Real(), path, applied, !mark.Find());
-  } catch (const std::exception&) {
-    mark.Remove();
-    throw;
-  }
-}
-
-// Whether the store, which is at `applied`, can go on with the log in `path`.
-bool InStep(const Directory& directory, const fs::path& path, const raft::LogIndex& index,
-            Position applied) {
-  return index.TermAt(applied).has_value() && !IsOfOtherLog(directory, path, applied);
-}
-
-// For a log that does not fit the store: whether it may be another set's, terms and all.
-bool MayBeForeign(const Directory& directory, const raft::Config& config, Position applied) {
-  const uint64_t of_store = StoreTerm(directory, applied).set_id();
-  if (of_store != 0 && config.founded()) return of_store != config.set_id;
-  const uint64_t of_root = Lineage(directory, {}).saved_set_id();
-  return IsOfOtherLog(directory, directory.log, applied) ||
-         (of_root != 0 && config.founded() && of_root != config.set_id);
-}
-
-// Of the log to go on with: the kept one, if its store is back and the log has taken no entry
-// since.
-log::Scanned ChooseLog(const Directory& directory, Position applied, log::Mark& mark) {
-  log::Scanned scanned = ScanOrUnmark(directory.log, applied, mark);
-  if (!fs::exists(directory.kept)) return scanned;
-  if (scanned.lost_tail || scanned.contents.index.last().term != 0) {
-    directory.RemoveKeptLog();
-    return scanned;
-  }
-  const raft::LogIndex kept = ScanOrUnmark(directory.kept, applied, mark).contents.index;
-  if (!InStep(directory, directory.kept, kept, applied)) return scanned;
-  LogWarning("the store that the log in {} belongs to is back, so that is the log again",
-             directory.kept.string());
-  raft::HardState later = scanned.contents.state;
-  const bool elsewhere = scanned.contents.index.base().position > 0 || WasKeptAstray(directory);
-  PutKeptLogBack(directory);
-  directory.RemoveKeptLog();
-  scanned = ScanOrUnmark(directory.log, applied, mark);
-  raft::HardState& state = scanned.contents.state;
-  // That epoch may be another set's, and would stop this one. If this member did run on the fresh
-  // log, its mark does not vouch for the kept one, so it is like any member with an old disk.
-  if (elsewhere && raft::EpochOf(later.term) > raft::EpochOf(state.term)) return scanned;
-  if (later.term == state.term && later.vote.empty()) later.vote = state.vote;
-  if (later.term >= state.term) state = later;
-  return scanned;
 }
 
 void SwitchLogFiles(const Directory& directory) {
@@ -126,9 +53,8 @@ bool IsRestoring(const Directory& directory) {
 
 void InstallStore(const Directory& directory, StateMachine& machine) {
   const fs::path copy = directory.install / "store";
-  if (!fs::exists(copy) || fs::is_empty(copy)) return;
-  machine.Install(copy);
-  PairInstalled(directory);
+  if (fs::exists(copy) && !fs::is_empty(copy)) machine.Install(copy);
+  if (fs::exists(directory.install)) RemoveOldNotes(directory.store);
 }
 
 void RemoveInstall(const Directory& directory) {
@@ -161,6 +87,79 @@ void FinishInstall(const Directory& directory, StateMachine& machine) {
     if (fs::exists(old_log)) directory.PutLog(old_log);
     fs::remove_all(directory.install);
   }
+}
+
+// A sync that fails here may be the only report that the last run's write never reached the device.
+log::Scanned ScanOrUnmark(const fs::path& path, Position applied, log::Mark& mark) {
+  try {
+    return log::Scan(log::Disk::Real(), path, applied, !mark.Find());
+  } catch (const std::exception&) {
+    mark.Remove();
+    throw;
+  }
+}
+
+StoreFacts DescribeStore(const Directory& directory, StateMachine& machine) {
+  const Position position = machine.AppliedPosition();
+  const History saved = machine.AppliedHistory();
+  if (saved.term != 0 || saved.id != 0) return {position, saved, true};
+  return {position, NotedHistory(directory.store, position), false};
+}
+
+LogFacts DescribeLog(const Directory& directory, const StoreFacts& store, const fs::path& path,
+                     const log::Scanned& scanned) {
+  const log::Contents& contents = scanned.contents;
+  return {
+      .exists = scanned.next_number > 1,
+      .state = contents.state,
+      .index = contents.index,
+      .end = {contents.nonce, contents.sequence},
+      .lost_tail = scanned.lost_tail,
+      .noted_behind = fs::exists(path / directory.behind.filename()),
+      .of_other_store = !store.stamped && NotedAsOtherLog(directory.store, store.position, path)};
+}
+
+void Explain(const Directory& directory, const RecoveryPlan& plan, const log::Scanned& scanned,
+             Position applied) {
+  if (plan.put_kept_back) {
+    LogWarning("the store that the log in {} belongs to is back, so that is the log again",
+               directory.kept.string());
+  }
+  if (!scanned.damage.empty()) {
+    LogError("{} is damaged. {}", scanned.damage,
+             plan.lost_only_copy ? "No other member holds the writes after the damage"
+             : scanned.lost_tail ? "The rest of the log will come from the other members"
+                                 : "The store already holds its entries");
+  } else if (plan.lost_only_copy) {
+    LogError("this disk lacks writes that this member acknowledged, and no other member has them");
+  } else if (plan.behind_mark) {
+    LogWarning("this disk is older than the one that this member last ran on");
+  }
+  if (plan.lost_log) {
+    LogError(
+        "{} holds no log, though this member has had one. If that is a mount, stop the member and "
+        "mount it",
+        directory.log.string());
+  }
+  if (plan.misfit) {
+    const raft::LogIndex& index = scanned.contents.index;
+    LogWarning(
+        "the store, at {}, does not fit the log, which holds {} to {}, so the log starts afresh. "
+        "If {} is not mounted, or is the wrong disk, stop the member and mount the right one",
+        applied, index.base().position, index.last().position, directory.store.string());
+  }
+}
+
+// The steps that come before the log is opened, but for the kept log's return.
+void Prepare(const Directory& directory, const RecoveryPlan& plan, Term last_term,
+             log::Mark& mark) {
+  using enum RecoveryPlan::SetAside;
+  if (plan.remove_kept) directory.RemoveKeptLog();
+  if (plan.note_behind) log::Disk::Real().Replace(directory.behind, "");
+  if (!plan.verified) mark.Remove();
+  if (plan.keep_log) KeepLogForItsStore(directory);
+  if (plan.set_log_aside == kUntilCaughtUp) directory.KeepLogAside(last_term);
+  if (plan.set_log_aside == kForTheOperator) directory.KeepLogAside(std::nullopt);
 }
 
 }  // namespace
@@ -235,84 +234,50 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
   if (fs::exists(directory.damaged)) fs::remove_all(directory.outgoing);
   MakeDirectory(directory.log);
 
-  const std::optional<log::Mark::Value> marked = mark.Find();
   log::Mark running(RunningMarkPath(options));
-  const std::optional<log::Mark::Value> ran = running.Find();
-  const bool crashed_here = marked && ran && ran->nonce == marked->nonce;
+  const std::optional<log::Mark::Value> marked = mark.Find(), ran = running.Find();
   running.Remove();
-  const Position opened_at = machine.AppliedPosition();
-  Position applied = opened_at;
-  log::Scanned scanned = ChooseLog(directory, applied, mark);
-  const raft::LogIndex index = scanned.contents.index;
-  const bool in_step = InStep(directory, directory.log, index, applied);
-  const bool verified = marked && Vouches(*marked, scanned) && in_step;
-  const bool behind_mark = marked && !Vouches(*marked, scanned);
-  const bool only_voter =
-      (index.config().founded() ? index.config().Voters().size() : options.members.size()) == 1;
-  // The mark proves a loss only if it is this log's, or of a run that crashed in this directory.
-  if (only_voter && behind_mark && (marked->nonce == scanned.contents.nonce || crashed_here)) {
-    log::Disk::Real().Replace(directory.behind, "");
-  }
-  if (!verified) mark.Remove();
-
-  const bool had_log = scanned.next_number > 1;
-  // With others in `--members`, the set may have grown since this log, and they are asked first.
-  const bool lost_only_copy =
-      only_voter &&
-      (scanned.lost_tail || (options.members.size() == 1 && fs::exists(directory.behind)));
-  Explain(scanned, lost_only_copy, behind_mark);
-  const bool lost_log = !had_log && ((applied > 0 && !restoring) || fs::exists(directory.logged) ||
-                                     fs::exists(directory.damaged));
-  if (lost_log) {
-    LogError(
-        "{} holds no log, though this member has had one. If that is a mount, stop the member and "
-        "mount it",
-        directory.log.string());
-  }
-  // Such a disk must not help to found a new set.
-  scanned.contents.state.knows_commit |= lost_only_copy || lost_log;
-  if (had_log && !in_step) {
-    LogWarning(
-        "the store, at {}, does not fit the log, which holds {} to {}, so the log starts afresh. "
-        "If {} is not mounted, or is the wrong disk, stop the member and mount the right one",
-        applied, index.base().position, index.last().position, directory.store.string());
-    const bool astray = Lineage(directory, {}).saved_set_id() != index.config().set_id;
-    if (index.last().term != 0) KeepLogForItsStore(directory, astray);
-    scanned.contents.state.knows_commit = true;
-  }
-  if (had_log && !in_step && MayBeForeign(directory, index.config(), applied)) {
-    // A fresh log names no set, so the others would take its term. One of a later epoch would tell
-    // them all that they had been forced out. Without a term it is like a log that was lost.
-    scanned.contents.state = {.knows_commit = true};
-    directory.KeepLogAside(std::nullopt);
-  } else if (had_log && (scanned.lost_tail || !in_step)) {
-    directory.KeepLogAside(index.last().term);
+  StoreFacts store = DescribeStore(directory, machine);
+  log::Scanned scanned = ScanOrUnmark(directory.log, store.position, mark);
+  RecoveryFacts facts{.store = store,
+                      .log = DescribeLog(directory, store, directory.log, scanned),
+                      .mark = marked,
+                      .crashed_here = marked && ran && ran->nonce == marked->nonce,
+                      .has_had_log = fs::exists(directory.logged) || fs::exists(directory.damaged),
+                      .directory_set_id = Lineage(directory, {}).saved_set_id(),
+                      .restoring = restoring,
+                      .seeds = options.members.size()};
+  if (fs::exists(directory.kept) && !facts.log.has_held_entries()) {
+    facts.kept = DescribeLog(directory, store, directory.kept,
+                             ScanOrUnmark(directory.kept, store.position, mark));
   }
 
-  const uint64_t nonce = verified ? marked->nonce : RandomNonzero();
+  const RecoveryPlan plan = PlanRecovery(facts);
+  if (plan.put_kept_back) {
+    PutKeptLogBack(directory);
+    scanned = ScanOrUnmark(directory.log, store.position, mark);
+  }
+  Explain(directory, plan, scanned, store.position);
+  Prepare(directory, plan, scanned.contents.index.last().term, mark);
+  const uint64_t nonce = plan.verified ? scanned.contents.nonce : RandomNonzero();
+  scanned.contents.state = plan.state;
   std::shared_ptr<log::Log> log = OpenLog(options, directory.log, std::move(scanned));
-  if (lost_only_copy && in_step) {
-    // An empty log that knows of a commit waits for an operator, who is told of the loss.
-    ApplyRemains(*log, machine);
-    applied = machine.AppliedPosition();
+  if (plan.apply_log) {
+    ApplyLog(*log, machine);
+    store = DescribeStore(directory, machine);
   }
-  const bool unnamed = applied > 0 && index.last().term == 0 && index.config().base_id == 0;
-  if (in_step && !lost_only_copy && !unnamed) {
-    log->Begin(nonce);
+  if (plan.reset_log) {
+    log->Reset(nonce, FreshBase(store, base_id));
+    RemoveOldNotes(directory.log);
   } else {
-    log->Reset(nonce, {.point = {.term = 0, .position = applied},
-                       .config = {.base_id = applied > 0 ? base_id : 0}});
+    log->Begin(nonce);
   }
-  const LogAge age = !had_log || !in_step || lost_only_copy ? LogAge::kNew
-                     : verified                             ? LogAge::kCurrent
-                                                            : LogAge::kMayBeOld;
-  Pair(directory, age, log->index(), opened_at, applied);
   // Only now: without a log, nothing else tells a restored store from one that has lost its log.
   if (restoring) RemoveInstall(directory);
   NoteLogged(directory);
-  if (lost_only_copy) log::Disk::Real().Remove(directory.behind);
+  if (plan.lost_only_copy) log::Disk::Real().Remove(directory.behind);
   if (options.members.size() == 1) running.Publish(nonce);
-  return {log, {log->state(), log->index(), applied, nonce, verified}};
+  return {log, {log->state(), log->index(), store.position, nonce, plan.verified}, store.history};
 }
 
 }  // namespace underway::replica

@@ -1,9 +1,5 @@
-// Brings the log and the store into step at start.
-//
-// Invariant: the store's position lies within the recovered log, and the member counts as verified
-// only if the mark shows that the log holds all that it ever acknowledged. A disk that fails either
-// test is made into an old or empty one, which consensus knows how to catch up. One that has lost
-// its log gets an empty one that knows of a commit, so it helps to found no set.
+// Brings the log and the store into step at start, as recovery_plan.h decides, and switches both to
+// a copy of another member.
 #pragma once
 
 #include <memory>
@@ -20,6 +16,7 @@ namespace underway::replica {
 struct Recovery {
   std::shared_ptr<log::Log> log;
   raft::Recovered node;
+  History store_history;  // The log does not know it if it began on this store.
 };
 
 Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine);

@@ -26,12 +26,7 @@ Replica::Replica(Options options, StateMachine& machine) {
   options.directory = std::filesystem::canonical(options.directory);
   driver_ = std::make_unique<Driver>(std::move(options), machine);
   driver_->tracker_.ReportLastUnboundedCopy(machine.LastUnboundedCopy());
-  const StoreTerm& store = driver_->resources_.store_term;
-  driver_->tracker_.ReportStoreSet(store.set_id());
-  // Another set's terms say nothing here.
-  if (const uint64_t own = driver_->lineage_.saved_set_id(); own == 0 || own == store.set_id()) {
-    if (!store.may_trail()) driver_->tracker_.ReportStoreTerm(store.term());
-  }
+  driver_->tracker_.NoteStoreHistory(driver_->recovery_.store_history);
 }
 
 Replica::~Replica() = default;
@@ -47,8 +42,6 @@ void Replica::Start() { driver_->Start(); }
 
 void Replica::Stop() {
   driver_->Stop();
-  // The store is flushed as it closes.
-  driver_->resources_.store_term.Note(log()->index(), applied());
   log::Mark(RunningMarkPath(driver_->options_)).Remove();
 }
 

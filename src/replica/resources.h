@@ -9,7 +9,6 @@
 #include "replica/options.h"
 #include "replica/shared_node.h"
 #include "replica/state_machine.h"
-#include "replica/store_term.h"
 #include "replica/task_threads.h"
 
 namespace underway::replica {
@@ -25,7 +24,6 @@ struct Resources {
   std::mutex storage_mutex;
   // Where the log of the latest copy ends. The others keep what follows.
   std::atomic<Position> spooled;
-  StoreTerm store_term{directory, machine.AppliedPosition()};
 };
 
 }  // namespace underway::replica

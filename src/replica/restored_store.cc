@@ -65,28 +65,17 @@ RestoredStore::RestoredStore(const Directory& directory, const raft::Recovered& 
   std::getline(std::istringstream(ReadIfPresent(directory.root / kOriginName)), origin_);
 }
 
-bool RestoredStore::NeedsOrigin(const raft::Message& message) const {
-  const auto* append = std::get_if<raft::Append>(&message.body);
-  return append != nullptr && append->previous.term == 0 && append->previous.position > 0 &&
-         !origin_.empty();
-}
-
-void RestoredStore::OnOrigin(const MemberId& from, std::string_view origin) {
-  if (!origin_.empty() && origin != origin_) of_other_backup_.insert(from);
-}
-
 RestoredStore::Verdict RestoredStore::Judge(const raft::Node& node, const MemberId& from,
                                             const raft::Message& message) {
   const raft::LogIndex& log = node.log();
   if (log.base().term != 0 || node.commit() != log.base().position) return Verdict::kAdmit;
   const auto* append = std::get_if<raft::Append>(&message.body);
   const bool orders = std::holds_alternative<raft::SnapshotOrder>(message.body);
-  const bool other_origin = append != nullptr && of_other_backup_.erase(from) != 0;
   Verdict verdict = Verdict::kAdmit;
   if (MatchesByChance(log, message)) {
     verdict = restored_ ? Verdict::kDrop : Verdict::kCopy;
   } else if (append != nullptr && append->previous == log.base() && log.base().position > 0) {
-    verdict = JudgeFounding(log, message.sender, *append, other_origin);
+    verdict = JudgeFounding(log, message.sender, *append);
   } else if (orders) {
     verdict = JudgeOrder(log, from, message.sender);
   }
@@ -103,8 +92,7 @@ RestoredStore::Verdict RestoredStore::Judge(const raft::Node& node, const Member
 // The first entry after the base founds the sender's set.
 RestoredStore::Verdict RestoredStore::JudgeFounding(const raft::LogIndex& log,
                                                     const raft::Sender& sender,
-                                                    const raft::Append& append,
-                                                    bool other_origin) const {
+                                                    const raft::Append& append) const {
   if (append.entries.empty()) {
     // An answer would only have the refused entries sent again.
     return restored_ && sender.nonce == refused_nonce_ ? Verdict::kDrop : Verdict::kAdmit;
@@ -113,11 +101,11 @@ RestoredStore::Verdict RestoredStore::JudgeFounding(const raft::LogIndex& log,
   if (first.kind != raft::EntryKind::kConfig) return Verdict::kDrop;
   const raft::Config founding = raft::DecodeConfig(first.payload.bytes());
   if (founding.set_id == log.config().set_id) return Verdict::kAdmit;
-  // A copy from a release before 0.5.1 has no id.
+  // The copy of a set that a release before 0.5.1 founded has no id.
   const uint64_t own = log.ConfigAt(log.base().position).base_id;
   if (own != 0 ? own == founding.base_id : sender.nonce == copied_for_) return Verdict::kAdmit;
   if (!restored_) return Verdict::kCopy;
-  const bool other_backup = other_origin || (IsBackupId(own) && IsBackupId(founding.base_id));
+  const bool other_backup = IsBackupId(own) && IsBackupId(founding.base_id);
   return other_backup ? Verdict::kDrop : Verdict::kSaveAndCopy;
 }
 

@@ -6,7 +6,6 @@
 // And one that was restored keeps its data from a set that may lack it.
 #pragma once
 
-#include <set>
 #include <string>
 #include <string_view>
 
@@ -34,12 +33,6 @@ class RestoredStore {
 
   RestoredStore(const Directory& directory, const raft::Recovered& recovered);
 
-  // Release 0.5.0 has no base ids. It expects, and sends, a backup's origin ahead of the append
-  // that follows the backup, on the same lane.
-  bool NeedsOrigin(const raft::Message& message) const;
-  const std::string& origin() const { return origin_; }
-  void OnOrigin(const MemberId& from, std::string_view origin);
-
   // Whether `node` may see the message.
   Verdict Judge(const raft::Node& node, const MemberId& from, const raft::Message& message);
   void OnCopied();
@@ -48,13 +41,12 @@ class RestoredStore {
 
  private:
   Verdict JudgeFounding(const raft::LogIndex& log, const raft::Sender& sender,
-                        const raft::Append& append, bool other_origin) const;
+                        const raft::Append& append) const;
   Verdict JudgeOrder(const raft::LogIndex& log, const MemberId& from, const raft::Sender& sender);
 
   bool restored_;
-  const Position position_;             // Of the store at start.
-  std::string origin_;                  // Of the backup. Empty if unknown.
-  std::set<MemberId> of_other_backup_;  // Their next append follows other data.
+  const Position position_;  // Of the store at start.
+  std::string origin_;       // Of the backup. Empty if unknown.
   // The nonces of the leaders for which it last began, and last installed, a copy.
   uint64_t copying_for_ = 0;
   uint64_t copied_for_ = 0;

@@ -43,8 +43,6 @@ void Retention::Run() {
       }
       tracker_.ReportLastUnboundedCopy(resources_.machine.LastUnboundedCopy());
       MeasureSpace(status);
-      resources_.store_term.Note(resources_.writer.log()->index(),
-                                 resources_.machine.DurablePosition());
       Trim(status, needed);
       Sweep(status);
     }

@@ -45,19 +45,21 @@ struct MemberStatus {
   bool log_is_fresh = false;  // It has no entry, and begins where its store is.
   bool short_of_space = false;
   bool needs_standstill = false;  // See Checkpoints::NeedsStandstill.
-  int64_t clock_ahead_ms = 0;     // Of this member's. 0 for a release before 0.5.
+  int64_t clock_ahead_ms = 0;     // Of this member's.
   int newest_format = 0;  // The newest storage format that its binary knows; 0 if never heard from.
   // It keeps no collection with a greater id in a copy whose cluster keys have no limit. Until it
   // says, that may be any. A stale value is safe, since no new such copy is made.
   uint64_t last_unbounded_copy = UINT64_MAX;
   std::vector<MemberId> unheard;  // By another member, as it last said.
-  // See log::Writer::SyncTime. Releases up to 0.5.0 do not say.
+  // See log::Writer::SyncTime. Empty until it is heard from.
   std::optional<std::chrono::milliseconds> sync_time;
-  // Of its log's last entry, or if that is fresh, the least that its store's can be. 0 if unknown.
+  // Of its log's last entry, or if that is fresh, of its store's. 0 if unknown.
   Term last_term = 0;
   uint64_t data_set_id = 0;  // The set of its log, or if that is fresh, of its store. 0 if unknown.
-  uint64_t failed_copies = 0;    // Its tries to copy a store that have failed since it started.
-  std::vector<Hearsay> hearsay;  // Releases up to 0.5.1 pass on none.
+  uint64_t failed_copies = 0;  // Its tries to copy a store that have failed since it started.
+  std::vector<Hearsay> hearsay;
+  std::string release;            // Of its binary. Empty if never heard from.
+  uint64_t store_history_id = 0;  // As its store was at start.
 };
 
 struct Status {

@@ -11,6 +11,7 @@ namespace underway::replica {
 namespace {
 
 constexpr uint64_t kShortBit = 1, kStandstillBit = 2;  // In gossip.
+constexpr size_t kMostHeard = 4 * raft::kMaxMembers;   // Past this, outsiders are forgotten.
 constexpr std::chrono::seconds kGossipTimeout{2};
 constexpr std::chrono::seconds kDeafnessDelay{1};
 constexpr std::chrono::seconds kNoteDelay{1};
@@ -24,6 +25,41 @@ metrics::Gauge applied_gauge("underway_applied_position", "The last entry applie
 auto Landmarks(const Status& status) {
   return std::tie(status.state, status.term, status.leader, status.config_version, status.set_id,
                   status.founded_at, status.leaving);
+}
+
+// Later releases may add fields at the end. It throws for a release before 0.5.2, which sends
+// fewer.
+MemberStatus ReadGossip(Reader& reader, int64_t& wall_ms) {
+  MemberStatus member{.state = reader.Fixed<State>(),
+                      .durable = Position(reader.Varint()),
+                      .applied = Position(reader.Varint()),
+                      .heard = true,
+                      .newest_format = static_cast<int>(reader.Varint())};
+  reader.Varint();
+  member.spooled = Position(reader.Varint());
+  for (uint64_t left = reader.Varint(); left > 0; --left)
+    member.unheard.emplace_back(reader.Bytes());
+  member.log_is_fresh = reader.Varint() != 0;
+  const uint64_t space = reader.Varint();
+  member.short_of_space = (space & kShortBit) != 0;
+  member.needs_standstill = (space & kStandstillBit) != 0;
+  wall_ms = reader.Fixed<int64_t>();
+  member.clock_ahead_ms = wall_ms - WallMillis();
+  member.last_unbounded_copy = reader.Varint();
+  member.sync_time.emplace(reader.Varint());
+  member.last_term = Term(reader.Varint());
+  member.data_set_id = reader.Fixed<uint64_t>();
+  member.failed_copies = reader.Varint();
+  for (uint64_t left = reader.Varint(); left > 0; --left) {
+    member.hearsay.push_back({.id = MemberId(reader.Bytes()),
+                              .state = reader.Fixed<State>(),
+                              .durable = Position(reader.Varint()),
+                              .sync_time = std::chrono::milliseconds(reader.Varint()),
+                              .applied = Position(reader.Varint())});
+  }
+  member.release = reader.done() ? kOldestPeerRelease : reader.Bytes();
+  if (!reader.done()) member.store_history_id = reader.Fixed<uint64_t>();
+  return member;
 }
 
 }  // namespace
@@ -64,7 +100,7 @@ void StatusTracker::PutGossip(std::string& out) const {
   PutVarint(out, own_.member.durable.number());
   PutVarint(out, own_.member.applied.number());
   PutVarint(out, own_.member.newest_format);
-  PutVarint(out, options_.set_version);  // Only release 0.3 reads it here.
+  PutVarint(out, options_.set_version);  // Nobody reads it here.
   PutVarint(out, own_.member.spooled.number());
   PutVarint(out, std::ranges::count(status_.members, false, &MemberStatus::reachable));
   for (const MemberStatus& member : status_.members) {
@@ -88,64 +124,55 @@ void StatusTracker::PutGossip(std::string& out) const {
     PutVarint(out, member.sync_time ? member.sync_time->count() : 0);
     PutVarint(out, member.applied.number());
   }
+  PutBytes(out, own_.member.release);
+  PutFixed(out, own_.member.store_history_id);
 }
 
-// Later versions may add fields at the end.
 void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
-  if (std::ranges::count(status_.members, from, &MemberStatus::id) == 0) return;
+  const auto listed = [&](const MemberId& id) {
+    return std::ranges::count(status_.members, id, &MemberStatus::id) != 0;
+  };
+  if (heard_.size() > kMostHeard) {
+    std::erase_if(heard_, [&](const auto& each) { return !listed(each.first); });
+  }
   Reader reader(gossip);
-  const auto set_id = reader.Fixed<uint64_t>();
   Heard& heard = heard_[from];
-  const Position spooled = heard.member.spooled;
-  const std::optional<Clock::time_point> deaf_since = heard.deaf_since;
-  const bool was_copying = heard.member.state == State::kCopying;
-  const Position was_durable = heard.member.durable;
-  const uint64_t failed_copies = heard.member.failed_copies;
-  heard = {.member = {.state = reader.Fixed<State>(),
-                      .durable = Position(reader.Varint()),
-                      .applied = Position(reader.Varint()),
-                      .newest_format = static_cast<int>(reader.Varint())},
-           .set_id = set_id,
-           .when = Clock::now()};
-  heard.member.heard = true;
-  // Releases up to 0.5.0 do not count these. But a copy that succeeds moves the log's end.
-  const bool failed =
-      was_copying && heard.member.state != State::kCopying && heard.member.durable == was_durable;
-  heard.member.failed_copies = failed_copies + failed;
-  reader.Varint();
+  const Heard before =
+      std::exchange(heard, {.set_id = reader.Fixed<uint64_t>(), .when = Clock::now()});
+  MemberStatus& member = heard.member;
+  int64_t wall_ms = 0;
+  try {
+    member = ReadGossip(reader, wall_ms);
+  } catch (const Error&) {
+    heard.too_old = true;
+    return;
+  }
+  member.id = from;
+  if (listed(from)) clock_.Hear(from, wall_ms);
+  if (raft::Contains(member.unheard, options_.self)) {
+    heard.deaf_since = before.deaf_since.value_or(heard.when);
+  }
+  if (member.spooled > member.durable) return;
   // A member takes a moment to begin a copy, or to find it again after a restart. Meanwhile it
   // needs the log from about here, or from where it last said.
-  const bool begins = heard.member.state == State::kCopying && spooled <= heard.member.durable;
-  const Position reported(reader.Varint());
-  heard.member.spooled = reported > heard.member.durable ? reported
-                         : begins                        ? own_.member.applied
-                                                         : spooled;
-  if (reader.done()) return;  // Before release 0.5.
-  for (uint64_t unheard = reader.Varint(); unheard > 0; --unheard) {
-    const MemberId& member = heard.member.unheard.emplace_back(reader.Bytes());
-    if (member == options_.self) heard.deaf_since = deaf_since.value_or(heard.when);
-  }
-  heard.member.log_is_fresh = reader.Varint() != 0;
-  const uint64_t space = reader.Varint();
-  heard.member.short_of_space = (space & kShortBit) != 0;
-  heard.member.needs_standstill = (space & kStandstillBit) != 0;
-  if (!reader.done()) {
-    const auto wall_ms = reader.Fixed<int64_t>();
-    heard.member.clock_ahead_ms = wall_ms - WallMillis();
-    clock_.Hear(from, wall_ms);
-  }
-  if (!reader.done()) heard.member.last_unbounded_copy = reader.Varint();
-  if (!reader.done()) heard.member.sync_time.emplace(reader.Varint());
-  if (!reader.done()) heard.member.last_term = Term(reader.Varint());
-  if (!reader.done()) heard.member.data_set_id = reader.Fixed<uint64_t>();
-  if (!reader.done()) heard.member.failed_copies = reader.Varint();
-  for (uint64_t left = reader.done() ? 0 : reader.Varint(); left > 0; --left) {
-    heard.member.hearsay.push_back({.id = MemberId(reader.Bytes()),
-                                    .state = reader.Fixed<State>(),
-                                    .durable = Position(reader.Varint()),
-                                    .sync_time = std::chrono::milliseconds(reader.Varint()),
-                                    .applied = Position(reader.Varint())});
-  }
+  const bool begins = member.state == State::kCopying && before.member.spooled <= member.durable;
+  member.spooled = begins ? own_.member.applied : before.member.spooled;
+}
+
+const StatusTracker::Heard* StatusTracker::HeardLately(const MemberId& member) const {
+  const auto found = heard_.find(member);
+  const bool lately = found != heard_.end() && own_.when - found->second.when < kGossipTimeout;
+  return lately ? &found->second : nullptr;
+}
+
+const MemberStatus* StatusTracker::LastGossip(const MemberId& member) const {
+  const Heard* heard = HeardLately(member);
+  return heard != nullptr && !heard->too_old ? &heard->member : nullptr;
+}
+
+bool StatusTracker::IsTooOld(const MemberId& member) const {
+  const Heard* heard = HeardLately(member);
+  return heard != nullptr && heard->too_old;
 }
 
 MemberStatus StatusTracker::Describe(const raft::ConfigMember& member) const {
@@ -159,7 +186,7 @@ MemberStatus StatusTracker::Describe(const raft::ConfigMember& member) const {
   const bool lately = own_.when - heard.when < kGossipTimeout;
   // A set with another key sends no gossip.
   status.stranger = IsOtherSet(heard.set_id) || (!lately && transport_.HasOtherKey(member.id));
-  status.reachable = !status.stranger && lately;
+  status.reachable = !status.stranger && !heard.too_old && lately;
   if (!status.reachable) status.state = State::kUnknown;
   return status;
 }
@@ -173,6 +200,9 @@ bool StatusTracker::IsDeafToUs(const MemberId& member) const {
 
 std::string StatusTracker::Explain(const raft::Status& node, State state) const {
   std::string note = raft::Describe(node.wait);
+  for (const raft::ConfigMember& member : node.config.members) {
+    if (IsTooOld(member.id)) return TooOld(member.id).what();
+  }
   for (const MemberId& member : node.wait.members) {
     const std::string problem = transport_.Problem(member);
     if (!problem.empty()) note += fmt::format("; cannot talk to {}: {}", member, problem);
@@ -213,22 +243,25 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
     state = State::kRecovering;
     trouble = "it lacks an index, and cannot keep up with its reads";
   }
-  own_ = {.member = {.state = state,
-                     .durable = node.durable,
-                     .applied = node.applied,
-                     .spooled = spooled,
-                     .heard = true,
-                     .log_is_fresh = node.last.term == 0,
-                     .short_of_space = short_of_space_,
-                     .needs_standstill = needs_standstill_,
-                     .newest_format = options_.newest_format,
-                     .last_unbounded_copy = last_unbounded_copy_,
-                     .sync_time = sync_time_.load(),
-                     .last_term = node.last.term != 0 ? node.last.term : store_term_.load(),
-                     .data_set_id = node.last.term != 0 ? node.config.set_id : store_set_id_.load(),
-                     .failed_copies = failed_copies_},
-          .set_id = node.config.set_id,
-          .when = Clock::now()};
+  own_ = {
+      .member = {.state = state,
+                 .durable = node.durable,
+                 .applied = node.applied,
+                 .spooled = spooled,
+                 .heard = true,
+                 .log_is_fresh = node.last.term == 0,
+                 .short_of_space = short_of_space_,
+                 .needs_standstill = needs_standstill_,
+                 .newest_format = options_.newest_format,
+                 .last_unbounded_copy = last_unbounded_copy_,
+                 .sync_time = sync_time_.load(),
+                 .last_term = node.last.term != 0 ? node.last.term : store_history_.term,
+                 .data_set_id = node.last.term != 0 ? node.config.set_id : store_history_.set_id,
+                 .failed_copies = failed_copies_,
+                 .release = UNDERWAY_VERSION,
+                 .store_history_id = store_history_.id},
+      .set_id = node.config.set_id,
+      .when = Clock::now()};
   Status next{.set_name = options_.set_name,
               .set_id = node.config.founded() ? fmt::format("{:016x}", node.config.set_id) : "",
               .self = options_.self,

@@ -32,8 +32,8 @@ class StatusTracker {
   void ReportLastUnboundedCopy(uint64_t collection) { last_unbounded_copy_ = collection; }
   void ReportNeedsStandstill(bool needs) { needs_standstill_ = needs; }
   void ReportSyncTime(std::chrono::milliseconds time) { sync_time_ = time; }
-  void ReportStoreTerm(Term term) { store_term_ = term; }
-  void ReportStoreSet(uint64_t set_id) { store_set_id_ = set_id; }
+  // As at start. It is told while the log has no entry. Before the consensus thread runs.
+  void NoteStoreHistory(const History& history) { store_history_ = history; }
   // See SetIsFull. Any thread.
   bool set_is_full() const { return set_is_full_; }
   const MajorityClock& clock() const { return clock_; }
@@ -50,6 +50,9 @@ class StatusTracker {
   }
   void PutGossip(std::string& out) const;
   void OnGossip(const MemberId& from, std::string_view gossip);
+  // These go by recent gossip, also from outside the configuration. The first is null without any.
+  const MemberStatus* LastGossip(const MemberId& member) const;
+  bool IsTooOld(const MemberId& member) const;  // See kOldestPeerRelease.
 
  private:
   struct Heard {
@@ -57,8 +60,10 @@ class StatusTracker {
     uint64_t set_id = 0;
     Clock::time_point when;
     std::optional<Clock::time_point> deaf_since;  // It has said that it does not hear this member.
+    bool too_old = false;
   };
 
+  const Heard* HeardLately(const MemberId& member) const;
   MemberStatus Describe(const raft::ConfigMember& member) const;
   bool IsDeafToUs(const MemberId& member) const;
   std::string Explain(const raft::Status& node, State state) const;
@@ -72,14 +77,13 @@ class StatusTracker {
   std::map<MemberId, Heard> heard_;
   uint64_t failed_copies_ = 0;
   std::string copy_failure_;
+  History store_history_;
   std::atomic<bool> unhealthy_ = false;
   std::atomic<bool> swamped_ = false;
   std::atomic<bool> short_of_space_ = false;
   std::atomic<bool> needs_standstill_ = false;
   std::atomic<bool> set_is_full_ = false;
   std::atomic<std::chrono::milliseconds> sync_time_{};
-  std::atomic<Term> store_term_;  // Zero unless exact, since a force trusts it.
-  std::atomic<uint64_t> store_set_id_ = 0;
   std::atomic<uint64_t> last_unbounded_copy_ = UINT64_MAX;
 
   mutable std::mutex mutex_;

@@ -1,5 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-add_executable(simulate ${sources} ${PROJECT_SOURCE_DIR}/src/replica/better_leader.cc)
+set(rules better_leader.cc lossy_force.cc recovery_plan.cc)
+list(TRANSFORM rules PREPEND ${PROJECT_SOURCE_DIR}/src/replica/)
+add_executable(simulate ${sources} ${rules})
 target_include_directories(simulate PRIVATE ..)
 target_link_libraries(simulate uw_raft uw_coordinator)
 

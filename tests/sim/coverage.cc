@@ -42,7 +42,14 @@ constexpr std::array kOutcomeNames{"writes acknowledged",
                                    "disks restored from before the set grew",
                                    "leaders replaced for making no progress",
                                    "followers left out for making no progress",
-                                   "leaders replaced for a slow majority"};
+                                   "leaders replaced for a slow majority",
+                                   "sets that went back to a backup",
+                                   "sets forced",
+                                   "sets forced onto a store without a log",
+                                   "forces refused",
+                                   "stores attached from a history that was undone",
+                                   "logs that did not fit their store",
+                                   "kept logs put back"};
 static_assert(kFaultNames.size() == static_cast<size_t>(Fault::kCount));
 static_assert(kPhaseNames.size() == static_cast<size_t>(Phase::kCount));
 static_assert(kOutcomeNames.size() == static_cast<size_t>(Outcome::kCount));

@@ -61,6 +61,13 @@ enum class Outcome {
   kStuckLeaderReplaced,
   kStuckFollowerLeftOut,
   kSlowMajorityLeft,
+  kRestore,
+  kForce,
+  kForceWithoutLog,
+  kForceRefused,
+  kUndoneStoreAttached,
+  kMisfitFound,
+  kKeptLogPutBack,
   kCount
 };
 

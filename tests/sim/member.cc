@@ -17,8 +17,15 @@ Member::Member(World& world, size_t number, Disk first_disk)
 Member::~Member() = default;
 
 void Member::Start() {
-  if (process_) return;
-  if (mark != disk.mark) mark.reset();
+  if (process_ || switched_off) return;
+  const replica::RecoveryPlan plan = disk.PlanRecovery(mark, named);
+  disk.Recover(plan);
+  if (plan.misfit) world_.coverage.Count(Outcome::kMisfitFound);
+  if (plan.put_kept_back) world_.coverage.Count(Outcome::kKeptLogPutBack);
+  if (!plan.verified) mark.reset();
+  // A log and a store of another set make a member of that set, until the operator empties it.
+  if (world_.former_sets.contains(disk.Index().config().set_id)) disk = {};
+  disk.mark.nonce = mark ? mark->nonce : world_.random.Next() | 1;
   if (mark) world_.coverage.Count(Outcome::kMarkAccepted);
   // A start syncs the log, whose tail may hold writes that the crash left unsynced.
   ++disk.mark.syncs;
@@ -31,17 +38,16 @@ void Member::Start() {
   }
   world_.Trace("{} starts with log {}..{}, store {}, mark {}", id_, disk.base.point.position,
                disk.last(), disk.store.position, mark.has_value());
-  process_ = std::make_unique<Process>(
-      world_, *this,
-      raft::Options{.self = id_,
-                    .seeds = std::move(seeds),
-                    .random_seed = world_.random.Next(),
-                    .limits = settings.limits},
-      raft::Recovered{.state = disk.state,
-                      .log = disk.Index(),
-                      .applied = disk.store.position,
-                      .nonce = mark ? mark->nonce : world_.random.Next() | 1,
-                      .verified = mark.has_value()});
+  process_ = std::make_unique<Process>(world_, *this,
+                                       raft::Options{.self = id_,
+                                                     .seeds = std::move(seeds),
+                                                     .random_seed = world_.random.Next(),
+                                                     .limits = settings.limits},
+                                       raft::Recovered{.state = disk.state,
+                                                       .log = disk.Index(),
+                                                       .applied = disk.store.position,
+                                                       .nonce = disk.mark.nonce,
+                                                       .verified = mark.has_value()});
 }
 
 void Member::Crash() {

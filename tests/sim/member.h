@@ -47,6 +47,7 @@ class Member {
   size_t named;               // Its `--members` is this many members, from the first.
   std::optional<Mark> mark;   // In shared memory.
   bool stale = false;         // It has lost synced data and has not been verified since.
+  bool switched_off = false;  // Start does nothing.
   bool apply_hiccups = true;  // Now and then, its apply pauses for up to 0.4 s.
   Micros sync_delay = 0;      // Added to each sync.
   Micros disk_stalled_until = 0;

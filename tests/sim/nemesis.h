@@ -13,6 +13,8 @@ class Nemesis {
 
   // Ends every fault and starts every member.
   void Heal();
+  bool MayLoseDisk(const Member& victim) const;
+  void Restart(Member& victim, bool keeps_mark);
 
  private:
   void Next();
@@ -23,8 +25,6 @@ class Nemesis {
   Micros Duration();
   void Inject(Fault fault, Member& victim);
   void Partition(Member& victim, bool one_way);
-  void Restart(Member& victim, bool keeps_mark);
-  bool MayLoseDisk(const Member& victim) const;
   size_t Size() const;
   void Grow();
   void Move(Member& victim);

@@ -7,6 +7,31 @@ namespace underway::sim {
 Oracle::Oracle(Coverage& coverage, const Replicated& origin)
     : coverage_(coverage), origin_(origin.position), states_{origin} {}
 
+bool Oracle::Includes(const Replicated& state) const {
+  return state.position >= origin_ && state.position <= latest().position &&
+         At(state.position).digest == state.digest;
+}
+
+Position Oracle::AgreesThrough(const raft::LogIndex& log) const {
+  Position position = log.base().position;
+  while (position < committed() && log.TermAt(position + 1) == terms_[position + 1 - origin_]) {
+    ++position;
+  }
+  return position;
+}
+
+void Oracle::Rewind(const raft::LogIndex& log) {
+  const Position fork = AgreesThrough(log);
+  const size_t kept = fork + 1 - origin_;
+  terms_.resize(kept);
+  terms_.back() = *log.TermAt(fork);
+  states_.resize(std::min(states_.size(), kept));
+  payloads_.resize(states_.size());
+  config_ = log.ConfigAt(fork);
+  committed_in_ = 0;
+  leaders_.clear();
+}
+
 void Oracle::OnElected(const MemberId& member, const raft::Node& node) {
   coverage_.Count(Outcome::kElection);
   if (!node.verified()) coverage_.Count(Outcome::kUnverifiedLeader);

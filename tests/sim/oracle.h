@@ -33,6 +33,13 @@ class Oracle {
   const Replicated& latest() const { return states_.back(); }
   const raft::Config& config() const { return config_; }
 
+  // Whether the true history has passed through this state.
+  bool Includes(const Replicated& state) const;
+  // The last position up to which `log` holds the committed entries.
+  Position AgreesThrough(const raft::LogIndex& log) const;
+  // An operator goes on from `log`, and gives up what it lacks.
+  void Rewind(const raft::LogIndex& log);
+
   void OnElected(const MemberId& member, const raft::Node& node);
   // The member's commit position has risen from `before`.
   void OnCommit(const MemberId& member, const raft::Node& node, Position before);

@@ -87,6 +87,7 @@ void Process::Observe() {
     world_.on_milestone(member_);
   }
   if (node_.commit() > seen_commit_) {
+    member_.disk.set_id = node_.log().ConfigAt(node_.commit()).set_id;
     if (node_.commit() > world_.oracle.committed()) CheckNoRivalCanWin();
     world_.oracle.OnCommit(id(), node_, std::exchange(seen_commit_, node_.commit()));
   }
@@ -208,6 +209,8 @@ void Process::Apply() {
   for (const raft::Entry& entry : unapplied_) {
     Require(entry.position == store_.position + 1, "P1: {} applied {} after {}", id(),
             entry.position, store_.position);
+    Require(world_.oracle.Includes(store_), "P1: {} applied {} to a store of another history", id(),
+            entry.position);
     world_.oracle.OnApply(id(), entry);
     store_.ApplyAndMaintain(entry);
     service_.OnApplied(entry);
@@ -222,7 +225,7 @@ void Process::Barrier() {
   if (store_.position > node_.durable_commit()) return;
   Require(member_.disk.TermAt(store_.position) == node_.log().TermAt(store_.position),
           "P1: {} flushes entry {}, which is not in its durable log", id(), store_.position);
-  world_.oracle.CheckStore(id(), store_);
+  if (world_.oracle.Includes(store_)) world_.oracle.CheckStore(id(), store_);
   member_.disk.store = store_;
   Trim();
 }
@@ -247,7 +250,7 @@ void Process::FetchSnapshot(const raft::SnapshotNeed& need) {
     // Neither goes past the durable log, which may still hold a deposed leader's entries there.
     const Position end = std::min(source->store_.position, source->node_.durable_commit());
     const bool fresh = random.Percent(50) && end == source->store_.position;
-    copy = {.store = fresh ? source->store_ : donor.disk.store};
+    copy.emplace().store = fresh ? source->store_ : donor.disk.store;
     copy->base = source->node_.log().BaseAt(copy->store.position);
     copy->entries = donor.disk.Load({0, copy->store.position + 1, end, SIZE_MAX});
     const raft::LogPoint last = copy->Index().last();
@@ -270,7 +273,9 @@ void Process::Install(Disk copy) {
   unapplied_.clear();
   copy.state = member_.disk.state;
   copy.mark = member_.disk.mark;
-  member_.disk = std::move(copy);
+  copy.exists = true;
+  member_.disk.log() = copy.log();
+  member_.disk.store = copy.store;
   store_ = member_.disk.store;
   world_.Trace("{} installs {}..{}", id(), store_.position, member_.disk.last());
   node_.OnSnapshotInstalled(member_.disk.Index(), store_.position);

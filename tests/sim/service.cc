@@ -93,6 +93,7 @@ void Service::Answer(const Read& read) {
   const Put& query = read.query;
   Require(store.position >= process_.must_hold(), "P6: {} answered at {}, before catching up to {}",
           process_.id(), store.position, process_.must_hold());
+  Require(world.oracle.Includes(store), "P2: {} answered from another history", process_.id());
   IndexEntries entries = EntriesOf(store.data[query.collection], query.field);
   store.ForEachIndex([&](size_t collection, const catalog::Index& index) {
     if (collection != query.collection || FieldOf(index) != query.field) return;

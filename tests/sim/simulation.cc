@@ -6,6 +6,7 @@
 #include "sim/clients.h"
 #include "sim/liveness.h"
 #include "sim/nemesis.h"
+#include "sim/operator.h"
 #include "sim/slow_majority.h"
 
 namespace underway::sim {
@@ -15,6 +16,8 @@ constexpr std::array<size_t, 4> kSetSizes{3, 5, 6, 7};
 constexpr Micros kConvergeWithin = 90 * kSecond;
 constexpr uint64_t kLivenessPercent = 40;
 constexpr uint64_t kSlowMajorityPercent = 30;  // Of the rest.
+constexpr uint64_t kDisasterPercent = 40;      // Of the sets whose members never change.
+constexpr Micros kSwapsLast = 5 * kSecond;
 constexpr Micros kLookEvery = 200 * kMilli;
 
 // Says what keeps the set from being settled, or nothing.
@@ -65,6 +68,27 @@ void Converge(World& world, Clients& clients) {
   }
 }
 
+// Volumes are swapped before the disaster and after it, when some are of the history that it undid.
+void CheckDisaster(World& world) {
+  Operator person(world);
+  Clients earlier_clients(world);
+  Nemesis earlier_nemesis(world);
+  person.SwapVolumesFor(kSwapsLast, earlier_nemesis);
+  earlier_nemesis.Heal();
+  earlier_clients.Stop();
+  world.random.Percent(30) ? person.Restore() : person.Force();
+
+  Clients first_clients(world);
+  first_clients.Stop();
+  Converge(world, first_clients);
+  Clients clients(world);
+  Nemesis nemesis(world);
+  person.SwapVolumesFor(kSwapsLast, nemesis);
+  nemesis.Heal();
+  clients.Stop();
+  Converge(world, clients);
+}
+
 }  // namespace
 
 Result Simulate(uint64_t seed, size_t voters, bool trace) {
@@ -84,6 +108,10 @@ Result Simulate(uint64_t seed, size_t voters, bool trace) {
     } else if (world.random.Percent(kSlowMajorityPercent)) {
       CheckSlowMajority(world, clients);
       Converge(world, clients);
+    }
+    const Settings& settings = world.settings;
+    if (settings.members == settings.voters && world.random.Percent(kDisasterPercent)) {
+      CheckDisaster(world);
     }
   } catch (const std::exception& failure) {
     result.violation = failure.what();

@@ -61,7 +61,9 @@ bool HasDuplicate(const IndexEntries& entries) {
 
 std::optional<Put> Replicated::Apply(const raft::Entry& entry) {
   position = entry.position;
+  history = raft::HistoryOf(entry, history);
   const std::string_view bytes = entry.payload.bytes();
+  digest = Checksum(bytes, digest + entry.term.number());
   if (IsPut(entry)) {
     const auto put = Load<Put>(bytes.data());
     data[put.collection][put.document][put.field] = put.value;

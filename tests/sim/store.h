@@ -49,6 +49,8 @@ bool HasDuplicate(const IndexEntries& entries);
 // The state that every member has at one position.
 struct Replicated {
   Position position = 0;
+  History history;
+  uint64_t digest = 0;  // Of every entry applied. Only the oracle reads it.
   Data data{};
   Rows rows;
   std::shared_ptr<const catalog::Catalog> catalog = std::make_shared<catalog::Catalog>();

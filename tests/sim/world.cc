@@ -66,7 +66,7 @@ World::World(uint64_t seed, size_t voters, bool trace)
     Disk disk;
     if (number == 0 || (number < settings.voters && random.Percent(50))) {
       disk.store = Backup(settings.backup_position);
-      disk.base.point.position = settings.backup_position;
+      disk.restoring = true;
     }
     members.push_back(std::make_unique<Member>(*this, number, std::move(disk)));
   }

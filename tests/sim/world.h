@@ -6,6 +6,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "raft/options.h"
@@ -63,6 +64,7 @@ struct World {
   Coverage coverage;
   Oracle oracle;
   Network network;
+  std::set<uint64_t> former_sets;                // Those that a restore or a force has replaced.
   std::vector<std::unique_ptr<Member>> members;  // Named "a", "b" and so on.
 };
 

@@ -44,6 +44,13 @@ void FailFast(const tls::Socket& socket) {
 
 }  // namespace
 
+Error TooOld(const MemberId& peer) {
+  return {Code::kProtocolError,
+          fmt::format("{0} runs a release before {1}, which cannot be in one set with this one: "
+                      "upgrade it. A rolling upgrade first takes every member to {1}",
+                      peer, kOldestPeerRelease)};
+}
+
 // Later versions may add fields at the end.
 struct Handshake::Greeting {
   explicit Greeting(std::string_view bytes) {
@@ -85,7 +92,7 @@ std::string Handshake::Greet(const MemberId& peer, Lane lane) const {
   PutFixed(out, lane);
   PutFixed<uint8_t>(out, !options_.shared_key.empty());
   out += RandomBytes(kChallengeBytes);
-  PutFixed<uint8_t>(out, kNewestSetVersion);
+  PutFixed<uint8_t>(out, options_.set_version);
   return out;
 }
 
@@ -105,6 +112,7 @@ int Handshake::Agree(const Greeting& theirs) const {
     Fail(Code::kProtocolError, "{} calls this member {}, but it is {}", theirs.from, theirs.to,
          options_.self);
   }
+  if (theirs.set_version < kSetVersion6) throw TooOld(theirs.from);
   if (theirs.keyed == options_.shared_key.empty()) {
     Fail(Code::kAuthenticationFailed, "only one of {} and this member has a key file", theirs.from);
   }
@@ -112,11 +120,8 @@ int Handshake::Agree(const Greeting& theirs) const {
   return protocol;
 }
 
-std::string Handshake::Proof(std::string_view key, const std::string& text,
-                             const Greeting& theirs) {
-  // Earlier releases count a byte-order mark as part of the key, and a set that has one on every
-  // member must hold together while it is upgraded.
-  if (theirs.set_version >= kSetVersion4) key = WithoutByteOrderMark(key);
+std::string Handshake::Proof(std::string_view key, const std::string& text) {
+  key = WithoutByteOrderMark(key);
   std::array<unsigned char, 32> digest{};
   CHECK(HMAC(EVP_sha256(), key.data(), key.size(),
              reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data(),
@@ -129,7 +134,7 @@ std::string_view Handshake::ProvenKey(std::initializer_list<std::string_view> ke
                                       const Greeting& theirs) {
   for (const std::string_view key : keys) {
     if (theirs.keyed && key.empty()) continue;  // Anyone could prove a key that was not given.
-    const std::string expected = Proof(key, text, theirs);
+    const std::string expected = Proof(key, text);
     if (proof.size() == expected.size() &&
         CRYPTO_memcmp(proof.data(), expected.data(), expected.size()) == 0) {
       return key;
@@ -157,7 +162,7 @@ Channel Handshake::Dial(const MemberId& peer, Lane lane) const {
   if (greeting.from != peer) Fail(Code::kProtocolError, "it calls itself {}", greeting.from);
 
   const std::string transcript = ours + theirs + socket->ChannelBinding();
-  WriteMessage(*socket, Proof(options_.shared_key, 'D' + transcript, greeting), deadline);
+  WriteMessage(*socket, Proof(options_.shared_key, 'D' + transcript), deadline);
   ProvenKey({options_.shared_key}, 'A' + transcript,
             ReadMessage(*socket, kGreetingLimitBytes, deadline), greeting);
   return {socket, peer, lane, protocol};
@@ -190,7 +195,7 @@ Channel Handshake::Accept(const std::shared_ptr<tls::Socket>& socket) const {
     WriteMessage(*socket, {}, deadline);
     throw;
   }
-  WriteMessage(*socket, Proof(key, 'A' + transcript, greeting), deadline);
+  WriteMessage(*socket, Proof(key, 'A' + transcript), deadline);
   return {socket, greeting.from, greeting.lane, protocol};
 }
 

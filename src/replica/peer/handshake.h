@@ -13,6 +13,7 @@
 #include <memory>
 #include <string>
 
+#include "base/error.h"
 #include "replica/options.h"
 #include "replica/peer/channel.h"
 #include "replica/task_threads.h"
@@ -27,6 +28,11 @@ struct Protocols {
   int newest = 2;
 };
 
+// A rolling upgrade starts from this release. The greeting betrays one before 0.5.0, and gossip the
+// rest.
+inline constexpr std::string_view kOldestPeerRelease = "0.5.2";
+Error TooOld(const MemberId& peer);
+
 class Handshake {
  public:
   Handshake(const Options& options, TaskThreads& threads, Protocols protocols = {});
@@ -39,7 +45,7 @@ class Handshake {
 
   std::string Greet(const MemberId& peer, Lane lane) const;
   int Agree(const Greeting& theirs) const;
-  static std::string Proof(std::string_view key, const std::string& text, const Greeting& theirs);
+  static std::string Proof(std::string_view key, const std::string& text);
   static std::string_view ProvenKey(std::initializer_list<std::string_view> keys,
                                     const std::string& text, std::string_view proof,
                                     const Greeting& theirs);

@@ -132,7 +132,11 @@ def test_a_store_that_may_differ_from_the_founders_is_replaced(make_set, backups
         shutil.rmtree(member.dir / "log")
     for member in members.members:
         member.start()
-    wait_until(lambda: founder.role() or reconfigure(founder, members.members, force=True))
+    wait_until(lambda: all(each["health"] for each in status(founder)["members"]))
+    refusal = reconfigure(founder, members.members, force=True, check=False)
+    assert "is of another set" in refusal["errmsg"]
+    reconfigure(founder, [founder], force=True)
+    wait_until(lambda: reconfigure(founder, members.members), "the addition")
     members.wait_until_healthy()
     assert invoices(founder) == invoices(other) == ["a"]
     if lost_logs == 1:

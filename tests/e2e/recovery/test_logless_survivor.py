@@ -59,12 +59,12 @@ def test_it_stops_a_force_that_was_asked_before_it_ran(make_set):
     members = make_set(3)
     holder, other = members.followers()
     members.new_client(w=3).shop.notes.insert_one({})
+    other.stop()
+    wait_until(lambda: members.client.shop.notes.replace_one({"_id": 1}, {}, upsert=True))
+    wait_until(lambda: holder.client.shop.notes.find_one({"_id": 1}))
     holder.stop()
-    members.wait_until_caught_up()
     members.kill_all()
     shutil.rmtree(holder.dir / "log")
-    (holder.dir / "store" / "TERM").unlink()  # As from release 0.5.0.
-    shutil.rmtree(other.dir / "store")  # So it knows of no entry that it committed.
     other.start()
     with ThreadPoolExecutor(1) as pool:
         force = pool.submit(reconfigure, other, [holder, other], force=True, check=False)
@@ -90,13 +90,11 @@ def test_a_force_succeeds_though_its_sponsor_replays_a_set_without_itself(make_s
     underway("member", "force", *names, "--accept-data-loss", "--uri", members.uri)
 
 
-def test_a_force_is_refused_though_the_stores_term_is_out_of_date(make_set):
+def test_a_force_is_refused_though_a_deposed_leaders_log_is_longer(make_set):
     members = make_set(3)
     members.new_client(w=3).shop.notes.insert_one({})
     deposed, (holder, lost) = members.leader(), members.followers()
-    note = holder.dir / "store" / "TERM"
     holder.stop()
-    earlier = note.read_bytes()
     notes = deposed.new_client(retryWrites=False).shop.notes
 
     def insert():
@@ -114,7 +112,6 @@ def test_a_force_is_refused_though_the_stores_term_is_out_of_date(make_set):
     wait_until(lambda: holder.client.shop.notes.find_one({"_id": 1}))
     holder.stop()
     lost.kill()
-    note.write_bytes(earlier)  # As after a crash between the term's first flush and its note.
     shutil.rmtree(holder.dir / "log")
     for member in (deposed, holder):
         member.start()
@@ -122,3 +119,20 @@ def test_a_force_is_refused_though_the_stores_term_is_out_of_date(make_set):
     reply = reconfigure(holder, [deposed, holder], force=True, check=False)
     assert "logs end by" not in reply.get("errmsg", ""), "the deposed leader's tail was too short"
     assert "has lost its log" in reply.get("errmsg", "")
+
+
+def test_a_force_that_loses_nothing_is_accepted_after_a_kill(make_set):
+    members = make_set(3)
+    logless, full = members.followers()
+    members.new_client(w=3).shop.notes.insert_one({"_id": "flushed"})
+    underway("backup", members.root / "flush", "--from", logless.address, "--uri", members.uri)
+    logless.kill()
+    wait_until(lambda: members.client.shop.notes.replace_one({"_id": "later"}, {}, upsert=True))
+    members.kill_all()
+    shutil.rmtree(full.dir / "store")  # As after a crash, it has applied less than its log holds.
+    start_survivors(logless, full)
+    reconfigure(full, [full, logless], force=True)
+    assert wait_until(lambda: members.new_client().shop.notes.distinct("_id")) == [
+        "flushed",
+        "later",
+    ]

@@ -1,7 +1,6 @@
 """A member starts with a `store/` or a `log/` that is not the one that the other belongs to."""
 
 import shutil
-import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,7 +10,6 @@ from replica_tools import (
     FaultyDisk,
     await_note,
     outrun_retention,
-    preload,
     reconfigure,
     status,
 )
@@ -72,8 +70,7 @@ def swap(one, other):
     between.rename(other)
 
 
-@pytest.mark.parametrize("lacks", [(), ("LOGS", "TERM")], ids=["this release", "0.5.0"])
-def test_a_store_from_before_a_restore_is_replaced_by_a_copy(make_set, tmp_path, lacks):
+def test_a_store_from_before_a_restore_is_replaced_by_a_copy(make_set, tmp_path):
     members = make_set(3)
     member = members.members[2]
     add_note(members.client, 0)
@@ -81,8 +78,7 @@ def test_a_store_from_before_a_restore_is_replaced_by_a_copy(make_set, tmp_path,
     add_note(members.client, "undone")
     members.wait_until_caught_up()
     member.stop()
-    left_out = shutil.ignore_patterns(*lacks)
-    snapshot = shutil.copytree(member.dir / "store", members.root / "snapshot", ignore=left_out)
+    snapshot = shutil.copytree(member.dir / "store", members.root / "snapshot")
     members.kill_all()
     for each in members.members:
         each.wipe()
@@ -95,8 +91,7 @@ def test_a_store_from_before_a_restore_is_replaced_by_a_copy(make_set, tmp_path,
     swap(member.dir / "store", snapshot)
     members.start().wait_until_caught_up()
     assert wait_until(lambda: member.client.shop.notes.distinct("_id")) == list(range(50))
-    if "TERM" not in lacks:  # Only that file says that the data is another set's.
-        assert (member.dir / "damaged" / "left-out.no-log").exists()
+    assert (member.dir / "damaged" / "left-out.no-log").exists()
 
 
 def test_stores_that_are_attached_the_wrong_way_round_can_be_swapped_back(make_set):
@@ -394,8 +389,7 @@ def test_a_store_from_a_history_that_was_undone_is_not_replayed_onto(make_set, s
     assert wait_until(lambda: member.client.shop.notes.distinct("_id")) == list(range(50))
 
 
-@pytest.mark.parametrize("upgraded", [False, True], ids=["this release", "0.5.0"])
-def test_an_old_store_of_the_same_history_still_fits_after_reboots(make_set, tmp_path, upgraded):
+def test_an_old_store_of_the_same_history_still_fits_after_reboots(make_set, tmp_path):
     old, members = make_set(1), make_set(1, start=False)
     (member,) = members.members
     add_note(old.client, 0)
@@ -403,8 +397,6 @@ def test_an_old_store_of_the_same_history_still_fits_after_reboots(make_set, tmp
     underway("restore", tmp_path / "saved", "--dir", member.dir)
     add_note(members.start().new_client(), 1)
     member.stop()
-    if upgraded:
-        make_like_release_050(member)
     snapshot = shutil.copytree(member.dir / "store", members.root / "snapshot")
     for number in (2, 3):
         member.clear_mark()
@@ -414,50 +406,39 @@ def test_an_old_store_of_the_same_history_still_fits_after_reboots(make_set, tmp
     assert notes(members.start()) == [0, 1, 2, 3]
 
 
-def make_like_release_050(member):
-    for name in ("log/ID", "store/LOGS", "store/TERM"):
-        (member.dir / name).unlink(missing_ok=True)
+def test_a_forced_sets_log_in_an_empty_directory_does_not_stop_another_set(make_set):
+    other, members = make_set(1), make_set(3)
+    (stranger,) = other.members
+    add_note(other.client, "other")
+    stranger.stop()
+    shutil.rmtree(stranger.dir / "log")
+    stranger.start()
+    wait_until(lambda: reconfigure(stranger, [stranger], force=True), "the force")
+    stranger.stop()
 
-
-def test_an_upgraded_log_refuses_an_older_releases_store_from_past_the_upgrade(make_set, tmp_path):
-    members = make_set(1)
-    (member,) = members.members
-    add_note(members.client, "saved")
-    underway("backup", tmp_path / "saved", "--uri", members.uri)
-    for number in range(20):
-        add_note(members.client, f"undone {number}")
+    member = members.followers()[0]
     member.stop()
-    make_like_release_050(member)
-    snapshot = shutil.copytree(member.dir / "store", members.root / "snapshot")
-    member.wipe()
-    underway("restore", tmp_path / "saved", "--dir", member.dir)
-    members.start()
-    member.stop()
-    make_like_release_050(member)
-    client = members.start().new_client()
-    for number in range(50):
-        add_note(client, number)
-    member.stop()
-    swap(member.dir / "store", snapshot)
-    assert_waits_for_an_operator(member)
-
-
-def test_a_log_fits_after_a_killed_start_and_a_return_to_an_earlier_release(make_set):
-    members = make_set(1)
-    (member,) = members.members
-    members.client.shop.notes.insert_one({"_id": 0})
-    member.stop()
-    member.clear_mark()
-    preload(member, "killed_start")
-    member.start(wait=False)
-    assert member.wait_for_exit() == -signal.SIGKILL
-    del member.env["LD_PRELOAD"]
-    left = {path: path.read_bytes() for path in (member.dir / "log/ID", member.dir / "store/LOGS")}
-    members.start().new_client().shop.notes.insert_one({"_id": 1})
-    member.stop()
-    for path, content in left.items():
-        path.write_bytes(content)  # As if 0.5.0 had run, which touches neither.
+    for name in ("log", "store"):
+        shutil.rmtree(member.dir / name)
+    (member.dir / "LOGGED").unlink()
+    shutil.copytree(stranger.dir / "log", member.dir / "log")
     member.start()
-    status(member)
+    assert status(member)["term"] < 1 << 32
+    member.wait_until_serving()
+    add_note(members.client, "later")
+    assert notes(members) == ["later"]
+    wait_until(lambda: "stays until you remove it" in member.log(), "it to tidy up")
+
+
+def test_a_store_that_is_copied_from_another_member_by_hand_fits(make_set):
+    members = make_set(3)
+    donor, member = members.followers()
+    members.new_client(w=3).shop.notes.insert_one({"_id": 0})
+    donor.stop()
+    add_note(members.client, 1)
+    member.stop()
+    shutil.rmtree(member.dir / "store")
+    shutil.copytree(donor.dir / "store", member.dir / "store")
+    members.start().wait_until_caught_up()
+    assert member.client.shop.notes.distinct("_id") == [0, 1]
     assert "does not fit the log" not in member.log()
-    assert notes(members) == [0, 1]

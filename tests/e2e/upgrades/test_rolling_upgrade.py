@@ -4,24 +4,15 @@ import functools
 import itertools
 import os
 import random
-import subprocess
 
 import pytest
 from hammer import Hammer
-from harness import BINARY, ROOT, underway, wait_until
+from harness import BINARY, underway, wait_until
 from job_tools import BY_FIRM, BY_SERIAL, BY_TAG, Invoices, make_leader
 from replica_tools import SHORT_RETENTION, outrun_retention
 from transaction_tools import RawTransaction, insert
 
 NO_SUCH_TRANSACTION = 251
-
-
-@pytest.fixture(scope="module")
-def older():
-    script = ROOT / "tools" / "older-release.sh"
-    result = subprocess.run([script], capture_output=True, text=True)
-    assert result.returncode == 0, result.stderr
-    return result.stdout.strip() or pytest.skip(result.stderr.strip())
 
 
 def start_older_set(make_set, older, size, flags=()):

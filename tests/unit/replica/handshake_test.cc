@@ -50,6 +50,11 @@ TEST_F(HandshakeTest, DistantReleasesSayWhyTheyCannotTalk) {
               ElementsAre(HasSubstr("versions 2 to 3"), HasSubstr("versions 1 to 1")));
 }
 
+TEST_F(HandshakeTest, AReleaseBelowTheFloorIsRefusedWithTheStepToTake) {
+  acceptor_.set_version = kSetVersion5;
+  EXPECT_THAT(Meet().front(), HasSubstr("first takes every member to 0.5.2"));
+}
+
 TEST_F(HandshakeTest, BothSidesRefuseAnotherKey) {
   acceptor_.shared_key = "other";
   EXPECT_THAT(Meet(), testing::Each(HasSubstr("different key")));

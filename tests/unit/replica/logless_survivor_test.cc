@@ -13,8 +13,7 @@ namespace fs = std::filesystem;
 
 class LoglessSurvivor : public testing::Test {
  protected:
-  LoglessSurvivor() {
-    fs::create_directory(holder_.options.directory / "store");
+  void LoseLog(bool knows_history) {
     set_.Write(5);
     set_.ExpectConverged();
     for (const auto& member : set_.members) member->Stop();
@@ -25,6 +24,7 @@ class LoglessSurvivor : public testing::Test {
     set_.ExpectConverged();
     Eventually([&] { return fs::file_size(holder_.options.directory / kLoggedName) > 0; });
     holder_.replica->Stop();
+    if (!knows_history) holder_.machine->ForgetHistory();
     holder_.machine->Sync();
     for (const auto& member : set_.members) member->Stop();
     fs::remove_all(holder_.options.directory / "log");
@@ -67,6 +67,7 @@ class LoglessSurvivor : public testing::Test {
 };
 
 TEST_F(LoglessSurvivor, TheForceIsRefusedThoughTheOtherLogIsLonger) {
+  LoseLog(/*knows_history=*/true);
   StartSurvivors();
   for (LocalMember* sponsor : {&deposed_, &holder_}) {
     const std::optional<Error> refusal = ForceBoth(*sponsor);
@@ -77,7 +78,7 @@ TEST_F(LoglessSurvivor, TheForceIsRefusedThoughTheOtherLogIsLonger) {
 
 // As on a disk of release 0.5.0.
 TEST_F(LoglessSurvivor, AStoreThatDoesNotKnowItsTermStopsTheForceAndIsSavedIfLeftOut) {
-  fs::remove(holder_.options.directory / "store/TERM");
+  LoseLog(/*knows_history=*/false);
   StartSurvivors();
   for (LocalMember* sponsor : {&deposed_, &holder_}) {
     const std::optional<Error> refusal = ForceBoth(*sponsor);
@@ -94,39 +95,54 @@ TEST_F(LoglessSurvivor, AStoreThatDoesNotKnowItsTermStopsTheForceAndIsSavedIfLef
   EXPECT_EQ(saved.payloads(), set_.written);
 }
 
-// Release 0.5.0 tells no term, of a log or of a store.
-TEST(LossyForce, WithoutBothTermsALogCountsOnlyAsFarAsItIsApplied) {
-  for (const size_t untold : {0, 1}) {
-    Status status{.members = {{.id = "log:1",
-                               .reachable = true,
-                               .durable = Position(90),
-                               .applied = Position(29),
-                               .last_term = Term(2)},
-                              {.id = "store:1",
-                               .reachable = true,
-                               .durable = Position(30),
-                               .applied = Position(30),
-                               .log_is_fresh = true,
-                               .last_term = Term(2)}}};
-    EXPECT_FALSE(RefuseLossyForce(status, {"log:1", "store:1"}));
-    status.members[untold].last_term = 0;
-    EXPECT_TRUE(RefuseLossyForce(status, {"log:1", "store:1"}));
-    EXPECT_THAT(RefuseLossyForce(status, {"log:1", "store:1", "new:1"}),
-                testing::Optional(
-                    testing::ResultOf([](const Error& error) { return std::string(error.what()); },
-                                      testing::HasSubstr("does not hear new:1"))));
-    EXPECT_FALSE(RefuseLossyForce(status, {"log:1"}));
-    EXPECT_FALSE(RefuseLossyForce(status, {"store:1"}));
-    status.members[0].applied = Position(30);
-    EXPECT_FALSE(RefuseLossyForce(status, {"log:1", "store:1"}));
+// Both are of set 7.
+Status LogAndStore(Term store_term) {
+  return {.members = {{.id = "log:1",
+                       .reachable = true,
+                       .durable = Position(90),
+                       .applied = Position(29),
+                       .last_term = Term(2),
+                       .data_set_id = 7},
+                      {.id = "store:1",
+                       .reachable = true,
+                       .durable = Position(30),
+                       .applied = Position(30),
+                       .log_is_fresh = true,
+                       .last_term = store_term,
+                       .data_set_id = 7}}};
+}
+
+// The note of release 0.5.2 may not reach as far as its store.
+TEST(LossyForce, WithoutTheStoresTermALogCountsOnlyAsFarAsItIsApplied) {
+  EXPECT_FALSE(RefuseLossyForce(LogAndStore(Term(2)), {"log:1", "store:1"}));
+  Status status = LogAndStore(Term(0));
+  EXPECT_TRUE(RefuseLossyForce(status, {"log:1", "store:1"}));
+  EXPECT_THAT(RefuseLossyForce(status, {"log:1", "store:1", "new:1"}).value().what(),
+              testing::HasSubstr("does not hear new:1"));
+  EXPECT_FALSE(RefuseLossyForce(status, {"log:1"}));
+  EXPECT_FALSE(RefuseLossyForce(status, {"store:1"}));
+  status.members[0].applied = Position(30);
+  EXPECT_FALSE(RefuseLossyForce(status, {"log:1", "store:1"}));
+}
+
+TEST(LossyForce, AStoreOfAnUnknownSetIsForcedOnlyWithEmptyMembers) {
+  for (const bool other_has_log : {true, false}) {
+    for (const uint64_t others_end : {10, 90}) {
+      Status status = LogAndStore(Term(0));
+      status.members[0].log_is_fresh = !other_has_log;
+      status.members[0].applied = status.members[0].durable = Position(others_end);
+      status.members[1].data_set_id = 0;
+      status.members.push_back({.id = "empty:1", .reachable = true, .log_is_fresh = true});
+      EXPECT_THAT(RefuseLossyForce(status, {"log:1", "store:1"}).value().what(),
+                  testing::HasSubstr("nothing shows that its store is this set's"));
+      EXPECT_FALSE(RefuseLossyForce(status, {"empty:1", "store:1"}));
+      EXPECT_FALSE(RefuseLossyForce(status, {"empty:1", "log:1"}));
+    }
   }
 }
 
 TEST(LossyForce, ARefusalInDoubtGivesBothChoicesAndWhatEachLoses) {
-  const Status status{
-      .members = {
-          {.id = "log:1", .reachable = true, .durable = Position(90), .last_term = Term(2)},
-          {.id = "store:1", .reachable = true, .durable = Position(30), .log_is_fresh = true}}};
+  const Status status = LogAndStore(Term(0));
   const std::vector<MemberId> heard{"log:1", "store:1"}, all{"log:1", "new:1", "store:1"};
   for (const std::vector<MemberId>& named : {heard, all}) {
     const std::optional<Error> refusal = RefuseLossyForce(status, named);

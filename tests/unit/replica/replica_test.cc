@@ -335,7 +335,7 @@ TEST(Replica, AnOlderBinaryGetsNoVoteInAnUpgradedSet) {
   LocalMember& joiner = *set.members.emplace_back(std::make_unique<LocalMember>());
   wanted.push_back(joiner.options.self);
   joiner.options.members = wanted;
-  joiner.options.set_version = 3;
+  joiner.options.set_version = kSetVersion6;
   joiner.Start();
   const auto add = [&] {
     return Await(
@@ -359,21 +359,22 @@ TEST(Replica, AnOlderBinaryGetsNoVoteInAnUpgradedSet) {
 }
 
 TEST(Replica, AnOlderBinaryJoinsASetThatIsPartlyUpgraded) {
-  int version = 3;
-  LocalSet set(3, [&](Options& options) { options.set_version = std::exchange(version, 4); });
+  int version = kSetVersion6;
+  LocalSet set(
+      3, [&](Options& options) { options.set_version = std::exchange(version, kSetVersion7); });
   set.Write(10);
   set.ExpectConverged();
   std::vector<MemberId> wanted = set[0].options.members;
   LocalMember& joiner = *set.members.emplace_back(std::make_unique<LocalMember>());
   wanted.push_back(joiner.options.self);
   joiner.options.members = wanted;
-  joiner.options.set_version = 3;
+  joiner.options.set_version = kSetVersion6;
   joiner.Start();
   Eventually([&] {
     return !Await(
         [&](Done done) { set.Leader().replica->ChangeMembership(wanted, std::move(done)); });
   });
-  Eventually([&] { return set.Leader().replica->set_version() == 3; });
+  Eventually([&] { return set.Leader().replica->set_version() == kSetVersion6; });
 }
 
 // Otherwise a copy never ends on a link that only just carries replication.

@@ -4,7 +4,7 @@
 #include "base/error.h"
 #include "replica/base_id.h"
 #include "replica/lineage.h"
-#include "replica/number_file.h"
+#include "replica/old_notes.h"
 #include "replica/restored_store.h"
 #include "support/temp_dir.h"
 
@@ -30,14 +30,8 @@ class SmallFileTest : public testing::Test {
   const Directory directory_{dir_.path()};
 };
 
-TEST_F(SmallFileTest, Numbers) {
-  const fs::path path = dir_.path() / "ID";
-  ExpectOnlyMissingPasses(path, [&] { ReadNumbers(path); });
-  const std::vector<uint64_t> many(2000, 7);
-  ASSERT_TRUE(WriteNumbers(path, many));
-  EXPECT_EQ(ReadNumbers(path), many);
-  fs::resize_file(path, 100);
-  EXPECT_TRUE(ReadNumbers(path).empty());
+TEST_F(SmallFileTest, OldNotes) {
+  ExpectOnlyMissingPasses(dir_.path() / "TERM", [&] { NotedHistory(dir_.path(), 1); });
 }
 
 TEST_F(SmallFileTest, Lineage) {

@@ -4,45 +4,11 @@
 
 #include <algorithm>
 
-#include "base/coding.h"
-#include "replica/lossy_force.h"
+#include "raft/node_state.h"
+#include "replica/force_veto.h"
 
 namespace underway::replica {
 namespace {
-
-// As release 0.4 sends it.
-std::string OldGossip(State state, uint64_t durable) {
-  std::string gossip;
-  PutFixed(gossip, uint64_t{0});
-  PutFixed(gossip, state);
-  PutVarint(gossip, durable);
-  for (int field = 0; field < 4; ++field) PutVarint(gossip, 0);
-  return gossip;
-}
-
-TEST(StatusTracker, CountsTheFailedCopiesOfAReleaseThatReportsNone) {
-  const Options options{.self = "a:1", .set_name = "set"};
-  TaskThreads threads;
-  const Handshake handshake(options, threads);
-  const Transport transport(handshake, threads, {});
-  StatusTracker tracker(options, transport);
-  raft::Status node;
-  node.config.members.push_back({.id = "b:1"});
-  tracker.Update(node, State::kPrimary, 0, "");
-  const auto failures_after = [&](State state, uint64_t durable) {
-    tracker.OnGossip("b:1", OldGossip(state, durable));
-    tracker.Update(node, State::kPrimary, 0, "");
-    return tracker.status().members[0].failed_copies;
-  };
-  for (uint64_t failures = 0; failures < 3; ++failures) {
-    EXPECT_EQ(failures_after(State::kRecovering, 0), failures);
-    EXPECT_EQ(failures_after(State::kCopying, 0), failures);
-    EXPECT_EQ(failures_after(State::kCopying, 0), failures);
-    EXPECT_EQ(failures_after(State::kRecovering, 0), failures + 1);
-  }
-  EXPECT_EQ(failures_after(State::kCopying, 0), 3U);
-  EXPECT_EQ(failures_after(State::kRecovering, 70), 3U);
-}
 
 // A survivor of set 7. Without a term in `last`, it has only a store.
 struct Survivor {
@@ -51,7 +17,7 @@ struct Survivor {
     node.durable = last.position;
     node.config.set_id = last.term == 0 ? 0 : 7;
     node.config.members = {{.id = "log:1"}, {.id = "store:1"}};
-    tracker.ReportStoreSet(7);
+    tracker.NoteStoreHistory({7});
   }
 
   void Update() { tracker.Update(node, State::kRecovering, 0, ""); }
@@ -88,7 +54,7 @@ struct Survivor {
 
 TEST(ForceVeto, EachSurvivorJudgesByThoseThatItHearsAndTheCandidate) {
   Survivor log("log:1", {Term(1), Position(90)}), store("store:1", {Term(0), Position(30)});
-  store.tracker.ReportStoreTerm(Term(2));
+  store.tracker.NoteStoreHistory({7, Term(2)});
   log.Hear(store);
   store.Hear(log);
   for (const Survivor* each : {&log, &store}) {
@@ -105,7 +71,7 @@ TEST(ForceVeto, EachSurvivorJudgesByThoseThatItHearsAndTheCandidate) {
 TEST(ForceVeto, AStoreThatHearsEverySurvivorJudgesAtOnce) {
   for (const uint64_t end : {10, 30}) {
     Survivor log("log:1", {Term(2), Position(end)}), store("store:1", {Term(0), Position(30)});
-    store.tracker.ReportStoreTerm(Term(2));
+    store.tracker.NoteStoreHistory({7, Term(2)});
     store.Hear(log);
     const raft::Message message{.sender = {.set_id = 7},
                                 .body = raft::VoteRequest{.pre_vote = true,
@@ -118,7 +84,7 @@ TEST(ForceVeto, AStoreThatHearsEverySurvivorJudgesAtOnce) {
 
 TEST(ForceVeto, AnUnheardSurvivorDoesNotExcuseAnotherSetsLog) {
   Survivor log("log:1", {Term(2), Position(90)}), store("store:1", {Term(0), Position(30)});
-  store.tracker.ReportStoreTerm(Term(2));
+  store.tracker.NoteStoreHistory({7, Term(2)});
   for (const uint64_t set_id : {7, 8}) {
     log.node.config.set_id = set_id;
     log.Hear(store);
@@ -131,10 +97,53 @@ TEST(ForceVeto, AStoreThatHearsNobodyNeedsItsTermToTrustACandidate) {
   Survivor store("store:1", {Term(0), Position(30)});
   store.Update();
   EXPECT_FALSE(store.Admits({Term(2), Position(90)}));
-  store.tracker.ReportStoreTerm(Term(2));
+  store.tracker.NoteStoreHistory({7, Term(2)});
   store.Update();
   EXPECT_TRUE(store.Admits({Term(2), Position(90)}));
   EXPECT_FALSE(store.Admits({Term(1), Position(90)}));
+}
+
+raft::Message VoteWithoutLog() {
+  return {.sender = {.empty_log = true},
+          .body = raft::VoteReply{
+              .pre_vote = true, .term = raft::FirstTermOfNextEpoch(0), .granted = true}};
+}
+
+TEST(ForceVeto, ACandidateNeedsTheVeryEntryAtWhichAStoreIs) {
+  raft::LogIndex index;
+  index.Append({1, Term(2), raft::EntryKind::kNoop, raft::Payload(raft::EncodeNoop(22))});
+  index.ExtendTo(Position(90));
+  for (const History& history : {History{7, Term(2), 22}, {7, Term(1), 11}, {7, Term(2), 33}}) {
+    Survivor log("log:1", index.last()), store("store:1", {Term(0), Position(30)});
+    store.tracker.NoteStoreHistory(history);
+    log.Hear(store);
+    EXPECT_EQ(ForceVeto(log.tracker).Counts("store:1", VoteWithoutLog(), index), history.id == 22);
+  }
+}
+
+TEST(UpgradeFloor, GossipTellsTheReleaseAndAnOlderOneHasNoVoteInAForce) {
+  Survivor log("log:1", {Term(2), Position(90)}), store("store:1", {Term(0), Position(30)});
+  store.node.config.members.clear();  // So it passes nothing on, in one byte.
+  store.Update();
+  std::string gossip;
+  store.tracker.PutGossip(gossip);
+  const auto release_without = [&](size_t bytes) {
+    log.tracker.OnGossip("store:1", gossip.substr(0, gossip.size() - bytes));
+    log.Update();
+    return log.tracker.status().members[1].release;
+  };
+  const auto counts = [&] {
+    return ForceVeto(log.tracker).Counts("store:1", VoteWithoutLog(), {});
+  };
+  const size_t added_since = sizeof(UNDERWAY_VERSION) + sizeof(uint64_t);
+  EXPECT_FALSE(counts());
+  EXPECT_EQ(release_without(0), UNDERWAY_VERSION);
+  EXPECT_EQ(release_without(added_since), "0.5.2");
+  EXPECT_TRUE(counts());
+  EXPECT_EQ(release_without(added_since + 1), "");
+  EXPECT_FALSE(counts());
+  EXPECT_TRUE(log.tracker.IsTooOld("store:1"));
+  EXPECT_EQ(log.tracker.status().note, TooOld("store:1").what());
 }
 
 }  // namespace
