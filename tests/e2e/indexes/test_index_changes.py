@@ -4,6 +4,7 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from driver_tools import ready_keys
 from harness import underway, wait_until
 from job_tools import BY_FIRM, BY_SERIAL, BY_TAG, Invoices, Job, unique_build_behind_a_paused_one
 from pymongo import IndexModel, ReadPreference
@@ -37,7 +38,7 @@ def test_a_member_uses_the_old_index_until_it_has_the_new(make_set):
     for _ in range(2):
         members.wait_until_caught_up()
         behind = late.client.shop
-        assert keys(behind.c) == {"main": {"a": 1}}
+        assert ready_keys(behind.c) == {"main": {"a": 1}}
         query = {"find": "c", "filter": {"a": {"$in": [5, 6, 7]}}}
         explained = behind.command("explain", query, read_preference=ReadPreference.NEAREST)
         stats = explained["executionStats"]

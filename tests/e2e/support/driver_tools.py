@@ -10,8 +10,12 @@ def connect_as(driver, member):
     return connection
 
 
-def ready_indexes(collection):
-    """The names of those that a directly connected member has. A leader read would wait."""
+def ready_keys(collection):
+    """Of the indexes that a directly connected member has. A leader read would wait."""
     any_member = {"$readPreference": {"mode": "nearest"}}  # PyMongo would send primaryPreferred.
     reply = collection.database.command("listIndexes", collection.name, **any_member)
-    return {index["name"] for index in reply["cursor"]["firstBatch"]} - {"_id_"}
+    return {i["name"]: i["key"] for i in reply["cursor"]["firstBatch"] if i["name"] != "_id_"}
+
+
+def ready_indexes(collection):
+    return set(ready_keys(collection))
