@@ -1,5 +1,6 @@
 #include "aggregate/accumulator.h"
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <unordered_map>
@@ -32,6 +33,11 @@ class Total : public Accumulator {
   ptrdiff_t Add(Value value) override {
     const size_t before = sum_.HeapBytes();
     sum_.Add(value);
+    return static_cast<ptrdiff_t>(sum_.HeapBytes() - before);
+  }
+  ptrdiff_t Remove(Value value) override {
+    const size_t before = sum_.HeapBytes();
+    sum_.Remove(value);
     return static_cast<ptrdiff_t>(sum_.HeapBytes() - before);
   }
   ptrdiff_t Merge(Accumulator& other) override {
@@ -90,17 +96,33 @@ class AddToSet : public Accumulator {
   ptrdiff_t Add(Value value) override {
     if (value.missing()) return 0;
     const auto [kept, added] = values_.try_emplace(bson::Key(value));
-    if (added) return kHashEntryBytes + std::ssize(kept->first) + Assign(kept->second, value);
-    return bson::IsPreferred(value, kept->second) ? Assign(kept->second, value) : 0;
+    auto& [shown, count] = kept->second;
+    ++count;
+    if (added) return kHashEntryBytes + std::ssize(kept->first) + Assign(shown, value);
+    return bson::IsPreferred(value, shown) ? Assign(shown, value) : 0;
+  }
+  ptrdiff_t Remove(Value value) override {
+    if (value.missing()) return 0;
+    const auto kept = values_.find(bson::Key(value));
+    if (--kept->second.count > 0) return 0;
+    const ptrdiff_t growth =
+        Assign(kept->second.value, {}) - kHashEntryBytes - std::ssize(kept->first);
+    values_.erase(kept);
+    return growth;
   }
   Value Finish(expr::Arena& arena) override {
     expr::Writer array(arena);
-    for (const auto& [key, value] : values_) array.Push(value);
+    for (const auto& [key, kept] : values_) array.Push(kept.value);
     return array.FinishArray();
   }
 
  private:
-  std::map<std::string, OwnedValue> values_;
+  struct Counted {
+    OwnedValue value;
+    int64_t count = 0;
+  };
+
+  std::map<std::string, Counted> values_;
 };
 
 class MergeObjects : public Accumulator {
@@ -131,28 +153,59 @@ class MergeObjects : public Accumulator {
 };
 
 template <class T>
-std::unique_ptr<Accumulator> Make() {
+AccumulatorPtr Make(Value /*group_id*/) {
   return std::make_unique<T>();
 }
 
 }  // namespace
 
 bool Commutes(std::string_view name) {
-  return name == "$sum" || name == "$count" || name == "$avg" || name == "$min" || name == "$max";
+  static constexpr std::string_view kCommuting[] = {
+      "$sum",  "$count",     "$avg",        "$min",    "$max",       "$minN",
+      "$maxN", "$stdDevPop", "$stdDevSamp", "$median", "$percentile"};
+  return std::ranges::count(kCommuting, name) != 0;
 }
 
-AccumulatorFactory FindAccumulator(std::string_view name) {
-  static constexpr std::pair<std::string_view, AccumulatorFactory> kAccumulators[] = {
-      {"$sum", Make<Total<false>>},      {"$count", Make<Total<false>>},
-      {"$avg", Make<Total<true>>},       {"$min", Make<Pick<IsBeyond<-1>>>},
-      {"$max", Make<Pick<IsBeyond<1>>>}, {"$first", Make<Pick<IsFirst>>},
-      {"$last", Make<Pick<IsLater>>},    {"$push", Make<Push>},
-      {"$addToSet", Make<AddToSet>},     {"$mergeObjects", Make<MergeObjects>},
+Accumulation ParseAccumulation(const bson::Element& call, const expr::Variables& variables,
+                               Use use) {
+  static constexpr std::pair<std::string_view, AccumulatorPtr (*)(Value)> kPlain[] = {
+      {"$sum", Make<Total<false>>},
+      {"$avg", Make<Total<true>>},
+      {"$min", Make<Pick<IsBeyond<-1>>>},
+      {"$max", Make<Pick<IsBeyond<1>>>},
+      {"$first", Make<Pick<IsFirst>>},
+      {"$last", Make<Pick<IsLater>>},
+      {"$push", Make<Push>},
+      {"$addToSet", Make<AddToSet>},
+      {"$mergeObjects", Make<MergeObjects>},
   };
-  for (const auto& [known, factory] : kAccumulators) {
-    if (name == known) return factory;
+  if (call.name == "$count") {
+    if (!call.value.Identical(bson::View().AsDocument()))
+      Fail(Code::kTypeMismatch, "$count takes {{}}");
+    return {expr::Expression::Parse(expr::Number(1).value()), Make<Total<false>>};
   }
-  Fail(Code{15952}, "the accumulator '{}' is unknown or not supported", name);
+  for (const auto parse : {ParseSelection, ParseStatistic}) {
+    if (std::optional<Accumulation> parsed = parse(call, variables, use)) return std::move(*parsed);
+  }
+  for (const auto& [name, make] : kPlain) {
+    if (call.name == name) return {expr::Expression::Parse(call.value, variables), make};
+  }
+  Fail(Code{15952}, "the accumulator '{}' is unknown or not supported", call.name);
+}
+
+Output ParseOutput(const bson::Element& field, const expr::Variables& variables) {
+  const auto& [name, spec] = field;
+  if (!spec.is(bson::Type::kDocument) || !spec.AsView().front().name.starts_with('$')) {
+    Fail(Code{40234}, "the field '{}' of $group must be an accumulator", name);
+  }
+  if (name.find('.') != name.npos || name.starts_with('$')) {
+    Fail(Code{name.starts_with('$') ? 40236 : 40235}, "$group cannot name a field '{}'", name);
+  }
+  if (spec.AsView().Count() != 1) Fail(Code{40238}, "the field '{}' must be one accumulator", name);
+  const bson::Element call = spec.AsView().front();
+  if (call.value.is(bson::Type::kArray))
+    Fail(Code{40237}, "{} of $group takes one argument", call.name);
+  return {ParseAccumulation(call, variables, Use::kGroup), name};
 }
 
 }  // namespace underway::aggregate

@@ -135,8 +135,9 @@ StagePtr MakeUnionWith(Value spec, const Environment& environment) {
       Fail(Code{40415}, "$unionWith has no option '{}'", name);
   }
   const View stages = bson::Optional(options, "pipeline", bson::ToArray).value_or(View());
-  return std::make_unique<UnionWith>(
-      OpenNested(bson::ToString(bson::Field(options, "coll")), stages, environment));
+  const bool own_documents = BeginsWithDocuments(stages) && options["coll"].missing();
+  const std::string_view from = own_documents ? "" : bson::ToString(bson::Field(options, "coll"));
+  return std::make_unique<UnionWith>(OpenNested(from, stages, environment));
 }
 
 }  // namespace underway::aggregate

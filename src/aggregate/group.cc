@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "aggregate/accumulator.h"
+#include "aggregate/options.h"
 #include "aggregate/stage.h"
 #include "base/error.h"
 #include "bson/builder.h"
@@ -29,12 +30,6 @@ using bson::Type;
 using bson::Value;
 using bson::View;
 
-struct Output {
-  std::string_view name;
-  AccumulatorFactory make;
-  expr::Expression input;
-};
-
 struct Group {
   bson::OwnedValue id;
   absl::InlinedVector<std::unique_ptr<Accumulator>, 2> accumulators;
@@ -46,23 +41,6 @@ struct Group {
     return *this;
   }
 };
-
-Output ParseOutput(const bson::Element& field, const expr::Variables& variables) {
-  const auto& [name, spec] = field;
-  if (!spec.is(Type::kDocument) || !spec.AsView().front().name.starts_with('$')) {
-    Fail(Code{40234}, "the field '{}' of $group must be an accumulator", name);
-  }
-  if (name.find('.') != name.npos || name.starts_with('$')) {
-    Fail(Code{name.starts_with('$') ? 40236 : 40235}, "$group cannot name a field '{}'", name);
-  }
-  if (spec.AsView().Count() != 1) Fail(Code{40238}, "the field '{}' must be one accumulator", name);
-  const auto [accumulator, argument] = spec.AsView().front();
-  const AccumulatorFactory make = FindAccumulator(accumulator);
-  if (argument.is(Type::kArray)) Fail(Code{40237}, "{} of $group takes one argument", accumulator);
-  if (accumulator != "$count") return {name, make, expr::Expression::Parse(argument, variables)};
-  if (!argument.Identical(View().AsDocument())) Fail(Code::kTypeMismatch, "$count takes {{}}");
-  return {name, make, expr::Expression::Parse(expr::Number(1).value(), variables)};
-}
 
 // MongoDB groups {a: missing} with {a: null} when `a` is the only field of the _id.
 std::optional<bson::Element> OnlyField(Value id) {
@@ -90,11 +68,6 @@ expr::Expression ParseId(Value id, const expr::Variables& variables) {
       .Close()
       .Close();
   return expr::Expression::Parse(spec.Finish().view().AsDocument(), variables);
-}
-
-bool IsFieldPath(Value spec) {
-  return spec.is(Type::kString) && spec.AsString().starts_with('$') &&
-         !spec.AsString().starts_with("$$");
 }
 
 // An expression without operators, which fails on no document.
@@ -281,7 +254,7 @@ class GroupStage : public Stage, public query::Reducer {
   Group NewGroup(Value id) {
     Group group{bson::OwnedValue(id), {}};
     Grow(group, 2 * (sizeof(Group) + id.bytes().size()) + outputs_.size() * kAccumulatorBytes);
-    for (const Output& output : outputs_) group.accumulators.push_back(output.make());
+    for (const Output& output : outputs_) group.accumulators.push_back(output.make(id));
     return group;
   }
 

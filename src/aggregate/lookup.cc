@@ -83,14 +83,16 @@ class Lookup : public Stage {
  public:
   Lookup(View spec, Environment environment) : environment_(std::move(environment)) {
     for (const Element& option : spec) ParseOption(option);
-    if (from_.empty() || as_.empty()) Fail(Code::kFailedToParse, "$lookup needs 'from' and 'as'");
+    if ((from_.empty() && !BeginsWithDocuments(stages_)) || as_.empty())
+      Fail(Code::kFailedToParse, "$lookup needs 'from' and 'as'");
     if (local_.empty() != foreign_.empty() || (local_.empty() && spec["pipeline"].missing())) {
       Fail(Code::kFailedToParse, "$lookup needs 'pipeline', or 'localField' and 'foreignField'");
     }
     if (!spec["let"].missing() && spec["pipeline"].missing()) {
       Fail(Code::kFailedToParse, "'let' of $lookup needs 'pipeline'");
     }
-    repeatable_ = stages_.bytes().find("$rand") == std::string_view::npos;
+    repeatable_ = stages_.bytes().find("$rand") == std::string_view::npos &&
+                  stages_.bytes().find("$sample") == std::string_view::npos;
     OpenNested(from_, StagesFor({}), Inner());  // Checks the stages.
     if (!foreign_.empty()) join_paths_.emplace_back(foreign_);
     // The variables have no values yet.
@@ -181,11 +183,16 @@ class Lookup : public Stage {
 
   bson::Document StagesFor(const std::vector<Value>& values) const {
     bson::Builder stages;
+    auto stage = stages_.begin();
+    if (BeginsWithDocuments(stages_)) {
+      stages.Push(stage->value);
+      ++stage;
+    }
     if (!local_.empty()) {
       AddEqualsAny(stages.PushOpen().Open("$match"), foreign_, values);
       stages.Close().Close();
     }
-    for (const Element& stage : stages_) stages.Push(stage.value);
+    for (; stage != stages_.end(); ++stage) stages.Push(stage->value);
     return stages.Finish();
   }
 

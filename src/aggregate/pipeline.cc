@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "aggregate/rewrite.h"
+#include "aggregate/shorthands.h"
 #include "aggregate/stage.h"
 #include "base/error.h"
 #include "bson/builder.h"
@@ -28,7 +29,8 @@ constexpr size_t kMaxNestedPipelines = 20;
 // Whether a stage gives one document for each that it takes, so that $skip and $limit commute.
 bool IsOneToOne(std::string_view name) {
   return name == "$project" || name == "$addFields" || name == "$set" || name == "$unset" ||
-         name == "$replaceRoot" || name == "$replaceWith" || name == "$lookup";
+         name == "$replaceRoot" || name == "$replaceWith" || name == "$lookup" ||
+         name == "$graphLookup";
 }
 
 // Whether the order of a stage's input changes at most the order of its results.
@@ -57,7 +59,7 @@ size_t CountStages(Value stages) {
   for (const auto& [index, stage] : stages.is(bson::Type::kArray) ? stages.AsView() : View()) {
     const Element first = stage.is(bson::Type::kDocument) ? stage.AsView().front() : Element();
     const View options = first.value.is(bson::Type::kDocument) ? first.value.AsView() : View();
-    count += first.name == "$sortByCount" ? 2 : 1;
+    count += ExpandedCount(first.name);
     if (first.name == "$lookup" || first.name == "$unionWith") {
       count += CountStages(options["pipeline"]);
     } else if (first.name == "$facet") {
@@ -91,6 +93,7 @@ class Chain : public Nested {
   void ReadCollection(std::string ns, Value hint, std::span<const std::string> join_paths = {}) {
     ns_ = std::move(ns);
     environment_.database = std::string_view(ns_).substr(0, ns_.find('.'));
+    if (NextIs("$documents")) return ReadStream(OpenDocuments(specs_[taken_++], environment_));
     hint_ = bson::OwnedValue(hint);
     query::Query query{.filter = &filter_,
                        .hint = hint_,
@@ -232,7 +235,10 @@ std::unique_ptr<Nested> OpenNested(std::string_view collection, View stages,
   if (!environment.snapshot) {
     Fail(Code::kCommandNotSupported, "$lookup and $unionWith need a pipeline over a collection");
   }
-  if (collection.empty() || collection.find('\0') != collection.npos) {
+  if (BeginsWithDocuments(stages)) {
+    if (!collection.empty())
+      Fail(Code::kInvalidNamespace, "$documents takes the place of a collection");
+  } else if (collection.empty() || collection.find('\0') != collection.npos) {
     Fail(Code::kInvalidNamespace, "'{}' is not the name of a collection", collection);
   }
   auto chain = std::make_unique<Chain>(stages, environment);

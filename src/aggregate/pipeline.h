@@ -33,6 +33,9 @@ class Pipeline : public query::Stream {
   virtual std::string Summary() const = 0;
 };
 
+// Such a pipeline reads no collection of its own.
+bool BeginsWithDocuments(bson::View stages);
+
 // `stages` is an array. The pipeline keeps its own copy of that, of `ns` and of the hint.
 std::unique_ptr<Pipeline> Open(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                                bson::View stages, const Options& options = {});

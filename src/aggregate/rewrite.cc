@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "aggregate/shorthands.h"
 #include "aggregate/stage.h"
 #include "base/error.h"
 #include "bson/builder.h"
@@ -20,28 +21,6 @@ using bson::View;
 
 // Bounds the work of rewriting.
 constexpr size_t kMaxStagesPassed = 32;
-
-// A copy of `stages` with each shorthand spelled out.
-bson::Document Expand(View stages) {
-  bson::Builder out;
-  out.Reserve(stages.bytes().size());
-  for (const auto& [index, stage] : stages) {
-    if (!stage.is(Type::kDocument)) Fail(Code::kTypeMismatch, "a stage must be a document");
-    if (stage.AsView().Count() != 1) Fail(Code{40323}, "a stage must have exactly one field");
-    const auto [name, spec] = stage.AsView().front();
-    if (name != "$sortByCount") {
-      out.Add(name, spec);
-      continue;
-    }
-    if (!(spec.is(Type::kString) && spec.AsString().starts_with('$')) &&
-        !(spec.is(Type::kDocument) && spec.AsView().front().name.starts_with('$'))) {
-      Fail(Code{40149}, "$sortByCount takes a field path or an operator");
-    }
-    out.Open("$group").Add("_id", spec).Open("count").Add("$sum", 1).Close().Close();
-    out.Open("$sort").Add("count", -1).Close();
-  }
-  return out.Finish();
-}
 
 // The leading stages that treat each document by itself, and the fields that they may change.
 class PerDocumentStages {
@@ -191,7 +170,7 @@ bool HasLateMatch(View stages) {
 }  // namespace
 
 bson::Document Rewrite(View stages, const expr::Variables& variables) {
-  bson::Document expanded = Expand(stages);
+  bson::Document expanded = ExpandShorthands(stages, variables);
   if (!HasLateMatch(expanded)) return expanded;
   return Hoister(variables).Run(MatchBeforeGroups(expanded, variables));
 }

@@ -212,6 +212,11 @@ StagePtr ParseStage(const bson::Element& stage, int64_t limit, const Environment
   if (name == "$lookup") return MakeLookup(spec, environment);
   if (name == "$unionWith") return MakeUnionWith(spec, environment);
   if (name == "$facet") return MakeFacet(spec, environment);
+  if (name == "$graphLookup") return MakeGraphLookup(stage, environment);
+  if (name == "$bucketAuto") return MakeBucketAuto(stage, environment);
+  if (name == "$setWindowFields") return MakeSetWindowFields(stage, environment);
+  if (name == "$densify") return MakeDensify(stage, environment);
+  if (name == "$sample") return MakeSample(stage, environment);
   auto projection = project::Projection::ForStage(name, spec, environment.variables);
   if (!projection) Fail(Code{40324}, "the stage '{}' is unknown or not supported here", name);
   return std::make_unique<Reshape>(std::move(*projection));

@@ -82,6 +82,13 @@ StagePtr MakeUnwind(bson::Value spec);
 StagePtr MakeLookup(bson::Value spec, const Environment& environment);
 StagePtr MakeUnionWith(bson::Value spec, const Environment& environment);
 StagePtr MakeFacet(bson::Value spec, const Environment& environment);
+StagePtr MakeGraphLookup(const bson::Element& stage, const Environment& environment);
+StagePtr MakeBucketAuto(const bson::Element& stage, const Environment& environment);
+StagePtr MakeSetWindowFields(const bson::Element& stage, const Environment& environment);
+StagePtr MakeDensify(const bson::Element& stage, const Environment& environment);
+StagePtr MakeSample(const bson::Element& stage, const Environment& environment);
+std::unique_ptr<query::Stream> OpenDocuments(const bson::Element& stage,
+                                             const Environment& environment);
 
 // A pipeline inside a stage. Its results may be larger than a stored document.
 class Nested : public Pipeline {
@@ -94,6 +101,7 @@ class Nested : public Pipeline {
   virtual bool IsNaturalScan() const = 0;
 };
 
+// `collection` is empty if the stages begin with $documents.
 std::unique_ptr<Nested> OpenNested(std::string_view collection, bson::View stages,
                                    const Environment& environment, bson::Value hint = {},
                                    std::span<const std::string> join_paths = {});

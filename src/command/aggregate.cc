@@ -66,7 +66,8 @@ bson::Document AllButFirst(bson::View stages) {
 
 void Aggregate(Call& call) {
   const Request& request = call.request();
-  if (!OverCollection(request) && call.op().is_inline()) {
+  if (!OverCollection(request) && call.op().is_inline() &&
+      !aggregate::BeginsWithDocuments(call.arguments().Array("pipeline"))) {
     return call.RunIn(call.service().status_pool(), Aggregate);
   }
   std::unique_ptr<aggregate::Pipeline> pipeline = OpenPipeline(call, request);
@@ -95,6 +96,11 @@ std::unique_ptr<aggregate::Pipeline> OpenPipeline(Call& call, const Request& req
   const bson::View first = stages.empty() ? bson::View() : ToDocument(stages.front());
   if (std::optional<Documents> source = RunSourceStage(call, request, first)) {
     return aggregate::Over(StreamOf(std::move(*source)), AllButFirst(stages), options);
+  }
+  if (aggregate::BeginsWithDocuments(stages)) {
+    if (OverCollection(request)) Fail(Code::kInvalidNamespace, "$documents needs {{aggregate: 1}}");
+    call.Require(auth::Level::kRead, request.database);  // A later stage may read a collection.
+    return aggregate::Open(call.snapshot(), request.NamespaceOf(kNoCollection), stages, options);
   }
   if (!OverCollection(request)) {
     Unsupported(fmt::format("{{aggregate: 1}} with the first stage '{}'", first.front().name));

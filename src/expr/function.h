@@ -45,6 +45,7 @@ std::span<const Function> LogicFunctions();
 std::span<const Function> ObjectFunctions();
 std::span<const Function> RegexFunctions();
 std::span<const Function> SetFunctions();
+std::span<const Function> StatisticsFunctions();
 std::span<const Function> StringFunctions();
 
 // A $reduce whose body is {$concatArrays: ["$$value", more]}, given only `more`.

@@ -42,9 +42,10 @@ constexpr Function kDocumentLiteral{"a document", MakeDocument};
 const Function& FindFunction(std::string_view name) {
   static const auto kByName = [] {
     absl::flat_hash_map<std::string, const Function*> by_name;
-    for (const auto family : {ArithmeticFunctions(), ArrayFunctions(), ConversionFunctions(),
-                              DateFunctions(), LogicFunctions(), ObjectFunctions(),
-                              RegexFunctions(), SetFunctions(), StringFunctions()}) {
+    for (const auto family :
+         {ArithmeticFunctions(), ArrayFunctions(), ConversionFunctions(), DateFunctions(),
+          LogicFunctions(), ObjectFunctions(), RegexFunctions(), SetFunctions(),
+          StatisticsFunctions(), StringFunctions()}) {
       for (const Function& function : family) by_name.emplace(function.name, &function);
     }
     return by_name;

@@ -66,9 +66,9 @@ void AddExactly(WideNumber& decimal, const WideNumber& binary) {
   }
 }
 
-void AddScaled(WideNumber& total, Decimal finite) {
+void AddScaled(WideNumber& total, Decimal finite, int times) {
   auto amount = static_cast<__int128>(finite.coefficient());
-  const int sign = finite.is_negative() ? -1 : 1;
+  const int sign = finite.is_negative() ? -times : times;
   if (amount >= kLowLimit) {
     total.Add(finite.exponent() + kLowDigits, sign * (amount / kLowLimit));
     amount %= kLowLimit;
@@ -92,78 +92,78 @@ Decimal RoundScaled(const WideNumber& total, int64_t divisor) {
 
 }  // namespace
 
-void Sum::Add(bson::Value value) {
+template <int kTimes>
+void Sum::Count(bson::Value value) {
   switch (value.type()) {
     case Type::kInt32:
-      integers_ += value.AsInt32();
+      integers_ += __int128{kTimes} * value.AsInt32();
       break;
     case Type::kInt64:
-      integers_ += value.AsInt64();
-      has_int64_ = true;
+      integers_ += __int128{kTimes} * value.AsInt64();
+      int64_count_ += kTimes;
       break;
-    case Type::kDouble:
-      AddDouble(value.AsDouble());
+    case Type::kDouble: {
+      const double number = value.AsDouble();
+      std::isfinite(number) ? AddBinary(doubles_, kTimes * number) : CountSpecial(number, kTimes);
+      double_count_ += kTimes;
       break;
-    case Type::kDecimal:
-      AddDecimal(Decimal::FromValue(value));
+    }
+    case Type::kDecimal: {
+      const Decimal number = Decimal::FromValue(value);
+      number.is_finite() ? AddScaled(decimals_, number, kTimes)
+                         : CountSpecial(number.ToDouble(), kTimes);
+      decimal_count_ += kTimes;
       break;
+    }
     default:
       return;
   }
-  ++count_;
+  count_ += kTimes;
+}
+
+template void Sum::Count<1>(bson::Value value);
+template void Sum::Count<-1>(bson::Value value);
+
+void Sum::CountSpecial(double value, int times) {
+  if (std::isnan(value) || value > 0) plus_infinities_ += times;
+  if (std::isnan(value) || value < 0) minus_infinities_ += times;
 }
 
 void Sum::Merge(const Sum& other) {
   integers_ += other.integers_;
   doubles_.Add(other.doubles_);
   decimals_.Add(other.decimals_);
-  special_ += other.special_;
   count_ += other.count_;
-  has_int64_ = has_int64_ || other.has_int64_;
-  has_double_ = has_double_ || other.has_double_;
-  has_decimal_ = has_decimal_ || other.has_decimal_;
-}
-
-void Sum::AddDouble(double value) {
-  has_double_ = true;
-  if (std::isfinite(value)) {
-    AddBinary(doubles_, value);
-  } else {
-    special_ += value;
-  }
-}
-
-void Sum::AddDecimal(Decimal value) {
-  has_decimal_ = true;
-  if (value.is_finite()) {
-    AddScaled(decimals_, value);
-  } else {
-    special_ += value.ToDouble();
-  }
+  int64_count_ += other.int64_count_;
+  double_count_ += other.double_count_;
+  decimal_count_ += other.decimal_count_;
+  plus_infinities_ += other.plus_infinities_;
+  minus_infinities_ += other.minus_infinities_;
 }
 
 Number Sum::Total() const {
-  if (has_decimal_) return DecimalTotal(1);
-  if (has_double_) return DoubleTotal(1);
-  return Number::Integer(integers_, has_int64_);
+  if (decimal_count_ != 0) return DecimalTotal(1);
+  if (double_count_ != 0) return DoubleTotal(1);
+  return Number::Integer(integers_, int64_count_ != 0);
 }
 
 Number Sum::Average() const {
-  if (has_decimal_) return DecimalTotal(count_);
+  if (decimal_count_ != 0) return DecimalTotal(count_);
   return DoubleTotal(count_);
 }
 
 double Sum::DoubleTotal(int64_t divisor) const {
-  if (std::isnan(special_)) return std::numeric_limits<double>::quiet_NaN();
-  if (special_ != 0) return special_;
+  if (plus_infinities_ != 0 && minus_infinities_ != 0)
+    return std::numeric_limits<double>::quiet_NaN();
+  if (plus_infinities_ != minus_infinities_) return plus_infinities_ != 0 ? INFINITY : -INFINITY;
   WideNumber total = doubles_;
   total.Add(kExponentBias / 32, integers_);
   return RoundBinary(total, divisor);
 }
 
 Decimal Sum::DecimalTotal(int64_t divisor) const {
-  if (std::isnan(special_)) return Decimal::NaN();
-  if (special_ != 0) return Decimal::Infinity(special_ < 0);
+  if (plus_infinities_ != 0 && minus_infinities_ != 0) return Decimal::NaN();
+  if (plus_infinities_ != minus_infinities_) return Decimal::Infinity(minus_infinities_ != 0);
   WideNumber total = decimals_;
   total.Add(0, integers_);
   AddExactly(total, doubles_);

@@ -16,7 +16,9 @@ namespace underway::expr {
 class Sum {
  public:
   // Ignores what is not a number.
-  void Add(bson::Value value);
+  void Add(bson::Value value) { Count<1>(value); }
+  // Takes back a value that was added.
+  void Remove(bson::Value value) { Count<-1>(value); }
   void Merge(const Sum& other);
 
   // Has the widest type that was added, or a wider one if it would overflow.
@@ -28,19 +30,22 @@ class Sum {
   size_t HeapBytes() const { return doubles_.HeapBytes() + decimals_.HeapBytes(); }
 
  private:
-  void AddDouble(double value);
-  void AddDecimal(bson::Decimal value);
+  template <int kTimes>
+  void Count(bson::Value value);
+  void CountSpecial(double value, int times);
   double DoubleTotal(int64_t divisor) const;
   bson::Decimal DecimalTotal(int64_t divisor) const;
 
   __int128 integers_ = 0;
   WideNumber doubles_;   // base 2^32
   WideNumber decimals_;  // base 10
-  double special_ = 0;   // the sum of infinities and NaNs, of either type
+  // How many numbers it has of each kind. A NaN counts as an infinity of both signs.
   int64_t count_ = 0;
-  bool has_int64_ = false;
-  bool has_double_ = false;
-  bool has_decimal_ = false;
+  int64_t int64_count_ = 0;
+  int64_t double_count_ = 0;
+  int64_t decimal_count_ = 0;
+  int64_t plus_infinities_ = 0;
+  int64_t minus_infinities_ = 0;
 };
 
 }  // namespace underway::expr

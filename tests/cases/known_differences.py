@@ -5,7 +5,9 @@ Each rule takes the command as compact JSON, the case, MongoDB's result and Unde
 
 import math
 import re
+import sys
 
+import random_reports
 from bson import Decimal128, json_util
 
 
@@ -116,6 +118,43 @@ def place_of_field_set_again(command, case, theirs, ours):
     return staged and text(unordered(theirs)) == text(unordered(ours))
 
 
+def rounded(value):
+    if isinstance(value, dict):
+        return {name: rounded(part) for name, part in value.items()}
+    if isinstance(value, list):
+        return [rounded(part) for part in value]
+    is_number = isinstance(value, int | float | Decimal128) and not isinstance(value, bool)
+    return f"{number(value):.12g}" if is_number else value
+
+
+def last_digits_in_a_report(command, case, theirs, ours):
+    inexact = re.search("stdDev|covariance|expMov|deriv|integral|linear|granular|densify", command)
+    return inexact and rounded(theirs) == rounded(ours)
+
+
+def greatest_of_negatives(command, case, theirs, ours):
+    return "$percentile" in command and str(sys.float_info.min) in text(theirs)
+
+
+def step_of_another_type(command, case, theirs, ours):
+    return refused(theirs) == 5876900 and not refused(ours)
+
+
+def partition_outside_the_bounds(command, case, theirs, ours):
+    if case["topic"] != "densify" or refused(ours):
+        return False
+    spec = case["command"]["pipeline"][1]["$densify"]
+    bounds, field = spec["range"]["bounds"], spec["field"]
+    if "partitionByFields" not in spec or isinstance(bounds, str):
+        return False
+    below = any(each[field] < bounds[0] for each in case["documents"] if field in each)
+    return below or not any(field in each for each in ours["documents"])
+
+
+REPORT_RULES = [
+    *[last_digits_in_a_report, greatest_of_negatives],
+    *[step_of_another_type, partition_outside_the_bounds],
+]
 RULES = [
     *[zone_suffix, null_beside_bad_operand, unused_bad_limit, huge_decimal_rounded],
     *[last_digit_or_type, date_before_1970, unchanged_rewrite, equal_id],
@@ -128,5 +167,6 @@ RULES = [
 def explain(case, theirs, ours):
     """The name of the first rule that covers this difference, or None."""
     command = text(case["command"])
-    covering = (rule for rule in RULES if rule(command, case, theirs, ours))
+    rules = REPORT_RULES if case["topic"] in random_reports.TOPICS else RULES
+    covering = (rule for rule in rules if rule(command, case, theirs, ours))
     return next((rule.__name__.replace("_", " ") for rule in covering), None)

@@ -3,6 +3,7 @@
 import random
 from datetime import datetime
 
+import random_reports
 from bson import Decimal128, Int64, MaxKey, MinKey, ObjectId, Regex, Timestamp
 
 INTEGERS = [0, 1, 2, 3, -1, -2, 5, 10, 2.0, Int64(1), Int64(4), Decimal128("2")]
@@ -314,8 +315,11 @@ def aggregate(documents, pipeline):
     }
 
 
-TOPICS = ["expression", "projection", "update", "position", "pipeline"]
+TOPICS = ["expression", "projection", "update", "position", "pipeline", *random_reports.TOPICS]
 
 
 def generate(topic, seed):
-    return {"name": f"{topic}/{seed}", "topic": topic} | getattr(Generator(seed), topic)()
+    case = {"name": f"{topic}/{seed}", "topic": topic}
+    if topic in random_reports.TOPICS:
+        return case | aggregate(*random_reports.generate(topic, seed)) | random_reports.SHARED
+    return case | getattr(Generator(seed), topic)()
