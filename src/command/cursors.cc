@@ -93,9 +93,9 @@ std::shared_ptr<Cursor> Cursors::Borrow(int64_t id, std::string_view ns, std::st
   if (!entry.cursor->session.empty() && entry.cursor->session != session) {
     Fail(kOtherSession, "cursor id {} belongs to another session", id);
   }
-  if (entry.borrower != nullptr) Fail(Code::kCursorInUse, "cursor id {} is already in use", id);
+  if (entry.in_use) Fail(Code::kCursorInUse, "cursor id {} is already in use", id);
   entry.borrower = Operation::Current();
-  CHECK(entry.borrower != nullptr);
+  entry.in_use = true;
   return entry.cursor;
 }
 
@@ -111,6 +111,7 @@ void Cursors::Return(int64_t id, Cursor& cursor) {
     throw OverloadError("open cursors hold too much memory");
   }
   bytes_.Resize(cursor.owner, std::exchange(entry.bytes, bytes), bytes);
+  entry.in_use = false;
   entry.borrower = nullptr;
   entry.last_used = Clock::now();
 }
@@ -141,7 +142,7 @@ void Cursors::FreeEnded() {
   const std::lock_guard lock(mutex_);
   for (auto& [id, entry] : entries_) {
     Cursor& cursor = *entry.cursor;
-    if (entry.borrower != nullptr || !cursor.transaction_ended || !cursor.stream) continue;
+    if (entry.in_use || !cursor.transaction_ended || !cursor.stream) continue;
     if (!cursor.transaction_ended()) continue;
     freed.push_back(std::move(cursor.stream));
     cursor.held_over.reset();
@@ -154,8 +155,7 @@ void Cursors::Expire(Clock::time_point now) {
   FreeEnded();
   timed_out_ += CloseWhere([&](const Entry& entry) {
     const Clock::duration idle = entry.cursor->patient ? kSessionTimeout : limits_.idle;
-    return now - entry.opened > limits_.lifetime ||
-           (entry.borrower == nullptr && now - entry.last_used > idle);
+    return now - entry.opened > limits_.lifetime || (!entry.in_use && now - entry.last_used > idle);
   });
 }
 

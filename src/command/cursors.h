@@ -84,6 +84,7 @@ class Cursors {
     Clock::time_point opened;
     Clock::time_point last_used;
     size_t bytes = 0;
+    bool in_use = false;
     Operation* borrower = nullptr;
   };
 
