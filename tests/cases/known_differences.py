@@ -151,8 +151,13 @@ def partition_outside_the_bounds(command, case, theirs, ours):
     return below or not any(field in each for each in ours["documents"])
 
 
+def trace_of_a_value_that_left(command, case, theirs, ours):
+    slides = re.search(r"\$(stdDev|covariance|sum).*window", command)
+    return slides and str(2**40) in text(case["documents"]) and not refused(ours | theirs)
+
+
 REPORT_RULES = [
-    *[last_digits_in_a_report, greatest_of_negatives],
+    *[last_digits_in_a_report, greatest_of_negatives, trace_of_a_value_that_left],
     *[step_of_another_type, partition_outside_the_bounds],
 ]
 RULES = [
