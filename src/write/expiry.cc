@@ -63,7 +63,7 @@ class Expiry {
     if (expiring.empty() || replica_.WritableTerm() == 0) return;
     const runtime::Task task(store_.scheduler(), runtime::Priority::kUpkeep,
                              {.cancelled = [&stop] { return stop.stop_requested(); }});
-    std::optional<std::vector<catalog::IndexId>> held;
+    std::optional<std::vector<catalog::CollectionId>> held;
     for (const auto& [ns, definition] : expiring) {
       for (const catalog::Index& index : definition->indexes) {
         if (stop.stop_requested() || replica_.WritableTerm() == 0) return;
@@ -73,8 +73,8 @@ class Expiry {
         if (behind == backlog.end() && !all) continue;
         // One collection's trouble is no reason for the others to wait.
         try {
-          if (!held) held = HeldIndexes(*store_.Current());
-          if (std::ranges::binary_search(*held, index.id)) continue;
+          if (!held) held = HeldCollectionIds(*store_.Current());
+          if (std::ranges::binary_search(*held, definition->id)) continue;
           Delete(definition,
                  Choose(*definition, index, behind == backlog.end() ? "" : behind->second));
         } catch (const Error& error) {

@@ -14,15 +14,15 @@ namespace {
 // Among the session records, whose own keys are longer.
 constexpr std::string_view kKey = "\xff\xffheld";
 
+bool Expires(const catalog::Index& index) { return index.spec.expire_after_seconds.has_value(); }
+
 }  // namespace
 
 void HoldRestoredStore(store::Store& store) {
   store.Run([](store::Step& step) {
     std::string ids;
     for (const auto& [ns, collection] : step.before().catalog().collections) {
-      for (const catalog::Index& index : collection->indexes) {
-        if (index.spec.expire_after_seconds) PutFixed(ids, index.id);
-      }
+      if (std::ranges::any_of(collection->indexes, Expires)) PutFixed(ids, collection->id);
     }
     if (!ids.empty()) step.batch().SetSessionRecord(kKey, MakeRecord(kNeverExpires, ids));
     for (StatementProgress& progress : ListStatements(step.before())) {
@@ -35,10 +35,11 @@ void HoldRestoredStore(store::Store& store) {
   store.Barrier();
 }
 
-std::vector<catalog::IndexId> HeldIndexes(const store::Snapshot& snapshot) {
-  std::vector<catalog::IndexId> ids;
+std::vector<catalog::CollectionId> HeldCollectionIds(const store::Snapshot& snapshot) {
+  std::vector<catalog::CollectionId> ids;
   if (const auto record = snapshot.SessionRecord(kKey)) {
-    for (Reader in(BodyOfRecord(*record)); !in.done();) ids.push_back(in.Fixed<catalog::IndexId>());
+    for (Reader in(BodyOfRecord(*record)); !in.done();)
+      ids.push_back(in.Fixed<catalog::CollectionId>());
   }
   std::ranges::sort(ids);
   return ids;
@@ -47,12 +48,9 @@ std::vector<catalog::IndexId> HeldIndexes(const store::Snapshot& snapshot) {
 std::vector<std::string> HeldCollections(const store::Snapshot& snapshot) {
   std::vector<std::string> names;
   if (snapshot.catalog().expiring.empty()) return names;
-  const std::vector<catalog::IndexId> ids = HeldIndexes(snapshot);
-  const auto held = [&](const catalog::Index& index) {
-    return index.spec.expire_after_seconds && std::ranges::binary_search(ids, index.id);
-  };
+  const std::vector<catalog::CollectionId> ids = HeldCollectionIds(snapshot);
   for (const auto& [ns, collection] : snapshot.catalog().expiring) {
-    if (std::ranges::any_of(collection->indexes, held)) names.push_back(collection->ns);
+    if (std::ranges::binary_search(ids, collection->id)) names.push_back(collection->ns);
   }
   return names;
 }

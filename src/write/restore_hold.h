@@ -13,13 +13,14 @@ namespace underway::write {
 
 class Draft;
 
-// Durably holds every TTL index, and pauses every unfinished statement, of a store that no member
-// serves yet. All stores of one backup end up equal.
+// Durably holds every collection that has a TTL index, and pauses every unfinished statement, of a
+// store that no member serves yet. All stores of one backup end up equal.
 void HoldRestoredStore(store::Store& store);
 
-// The TTL indexes that must not expire documents, sorted. Some may have been dropped since.
-std::vector<catalog::IndexId> HeldIndexes(const store::Snapshot& snapshot);
-// The collections that have such an index.
+// The collections whose documents must not expire, sorted. Some may have been dropped since. The
+// hold is on the collection, so that it outlasts the replacement of an index.
+std::vector<catalog::CollectionId> HeldCollectionIds(const store::Snapshot& snapshot);
+// The names of those that have a TTL index.
 std::vector<std::string> HeldCollections(const store::Snapshot& snapshot);
 
 // Lets every TTL index expire documents again.

@@ -27,7 +27,7 @@ def change_leader(members):
 
 
 def await_expiry_passes(db):
-    """An index that is made after the restore is not held, and shows that expiry has run."""
+    """A collection that is made after the restore is not held, and shows that expiry has run."""
     db.witness.create_index("at", expireAfterSeconds=0)
     for _ in range(2):
         db.witness.insert_one({"at": LONG_AGO})
@@ -53,6 +53,7 @@ def test_documents_expire_only_once_expiry_is_resumed(make_set, tmp_path):
         await_expiry_passes(db)
         assert db.drafts.count_documents({}) == 100
         change_leader(new)
+        underway("index", "replace", "shop.drafts", "at_1", "--uri", new.uri)
 
     def status(*flags):
         return underway("status", "--uri", new.uri, *flags, check=False).stdout
