@@ -7,6 +7,7 @@ The lists below say what each design note decided.
 
 - [Consensus: the decisions](design/consensus.md): The node is a pure state machine that never touches a disk. A member whose disk may be stale counts only in a quorum of every member.
 - [The log: the decisions](design/log.md): Entries, terms, votes and truncations are frames in one stream that is never rewritten. Only a later frame that vouches for a missing one proves damage.
+- [Keeping a day of log](design/keeping-old-log.md): trimmed segments are linked into a history, and compressed later with a small share of the cores.
 - [What a log entry carries](design/log-contents.md): An entry holds the whole new document and its old key fields, so apply reads nothing. Only large documents are logged as patches.
 - [Cluster times that follow the clock](design/cluster-time.md): Each entry carries its own time, which is one that a majority of clocks have reached. An idle set logs a tick each second.
 - [Catching up by copy: the decisions](design/catch-up.md): The receiver asks for each piece of a copy and spools new entries meanwhile, and that spool becomes its log.

@@ -157,6 +157,11 @@ void AddResourceFlags(CLI::App& serve, ServeOptions& options) {
                "Log kept for members that fall behind. If not given, it grows while one needs it, "
                "to a fifth of the free disk")
       ->each([&member](const std::string&) { member.log_stretches = false; });
+  serve
+      .add_option("--history-hours", member.history_hours,
+                  "How long older log is kept, compressed, within a fifth of the free disk. By "
+                  "default 24, or 0 with --log-retention-mb")
+      ->check(CLI::Range(0, 1'000'000));
   AddMebibytes(serve, "--copy-rate-mb", member.copy_bytes_per_second,
                "MiB a second at which a member or a backup may copy this one")
       ->check(not_zero);

@@ -24,6 +24,8 @@ struct Options {
   std::filesystem::path progress_file;
   // Frees disk space that is worth less than a job's work. It is called before any is discarded.
   std::function<void()> make_room = [] {};
+  // Disk space that counts as free, since its holder gives it back as the disk fills.
+  std::function<uint64_t()> yielding_bytes = [] { return 0; };
 };
 
 }  // namespace underway::job

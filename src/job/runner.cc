@@ -226,12 +226,12 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     lock.unlock();
     const bool replaying = store_.finished_indexes().awaited() != kMaxPosition;
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
-    inputs.free_bytes = store_.files().FreeBytes();
+    inputs.free_bytes = store_.files().FreeBytes() + options_.yielding_bytes();
     inputs.store_reserve_bytes = store_.ReserveBytes();
     Plan plan = MakePlan(*snapshot, inputs);
     if (plan.discards_for_space) {
       options_.make_room();
-      inputs.free_bytes = store_.files().FreeBytes();
+      inputs.free_bytes = store_.files().FreeBytes() + options_.yielding_bytes();
       plan = MakePlan(*snapshot, inputs);
     }
     wanted.insert(wanted.end(), plan.work.begin(), plan.work.end());

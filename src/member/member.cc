@@ -33,6 +33,7 @@ namespace fs = std::filesystem;
 
 constexpr size_t kNameLimitBytes = 255;
 constexpr size_t kOriginLimitBytes = 1 << 10;
+constexpr int kHistoryHours = 24;
 constexpr uint64_t kOpeningBytes = 4 << 20;
 
 void CheckName(std::string_view what, std::string_view name) {
@@ -73,6 +74,8 @@ replica::Options ReplicaOptions(const Options& options) {
           .members = options.members,
           .log_retention_bytes = options.log_retention_bytes,
           .log_stretches = options.log_stretches,
+          .history_time = std::chrono::hours(
+              options.history_hours.value_or(options.log_stretches ? kHistoryHours : 0)),
           .copy_bytes_per_second = options.copy_bytes_per_second,
           .shared_key = ReadKey(options.key_file),
           .second_key = ReadKey(options.second_key_file),
@@ -80,6 +83,11 @@ replica::Options ReplicaOptions(const Options& options) {
           .newest_format = catalog::kNewestFormat,
           .set_version = options.set_version,
           .make_room = query::TemporaryFile::RevokeAll};
+}
+
+replica::Options WithScheduler(replica::Options options, runtime::Scheduler& scheduler) {
+  options.scheduler = &scheduler;
+  return options;
 }
 
 // A store cannot open on a full disk, and a partial copy can be fetched again.
@@ -141,7 +149,7 @@ struct Member::Impl {
                   WithoutJobs(install);
                   repair.OnStoreReplaced();
                 }),
-        replica(std::move(replica_options), machine),
+        replica(WithScheduler(std::move(replica_options), store->scheduler()), machine),
         pool("write",
              options.threads > 0 ? options.threads : store->scheduler().machine().threads()),
         writer(*store, replica, pool,
@@ -152,7 +160,8 @@ struct Member::Impl {
              {.memory_bytes = options.job_memory_bytes,
               .threads = options.threads,
               .progress_file = options.directory / kJobProgressName,
-              .make_room = query::TemporaryFile::RevokeAll}) {
+              .make_room = query::TemporaryFile::RevokeAll,
+              .yielding_bytes = [this] { return replica.HistoryBytesBesideStore(); }}) {
     machine.FollowSetVersion([this] { return replica.set_version(); });
     applier.FollowSetVersion([this] { return replica.set_version(); });
   }

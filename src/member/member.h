@@ -50,6 +50,8 @@ struct Options {
   uint64_t atomic_write_bytes = write::Options{}.atomic_bytes;
   bool ticks = true;  // See write::Options.
   bool log_stretches = true;
+  // How long the history is kept. By default a day, or not at all if the log has a fixed size.
+  std::optional<int> history_hours;
   uint64_t log_retention_bytes = replica::Options{}.log_retention_bytes;
   uint64_t copy_bytes_per_second = replica::Options{}.copy_bytes_per_second;
   int set_version = replica::Options{}.set_version;  // Lower, it stands in for an old release.

@@ -16,6 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kHistoryName = "history";
 constexpr const char* kLostAndFound = "lost+found";
 constexpr const char* kKeptName = "kept";
 
@@ -35,6 +36,7 @@ void CopyFiles(const fs::path& from, const fs::path& to) {
   for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
     const fs::path copy = to / entry.path().filename();
     if (copy.filename() == kLostAndFound || copy.stem() == kKeptName) continue;
+    if (copy.filename() == kHistoryName) continue;  // It may be huge, and no recovery needs it.
     if (entry.is_directory()) {
       MakeDirectory(copy);
       CopyFiles(entry.path(), copy);
@@ -76,6 +78,7 @@ fs::path FreePlace(const fs::path& damaged, const fs::path& path, std::optional<
 Directory::Directory(const fs::path& directory)
     : root(directory),
       log(root / "log"),
+      history(log / kHistoryName),
       store(root / "store"),
       shelf(IsApart(store) ? store : root),
       incoming(shelf / "incoming"),
@@ -102,6 +105,7 @@ void Directory::PutLog(const fs::path& from) const {
     return MoveDurably(from, log);
   }
   MakeDirectory(log);
+  fs::remove_all(history);
   RemoveKeptLog();
   for (const std::string& name : log::Disk::Real().List(log)) {
     if (name != kLostAndFound) log::Disk::Real().Remove(log / name);

@@ -44,6 +44,7 @@ struct Directory {
 
   std::filesystem::path root;
   std::filesystem::path log;
+  std::filesystem::path history;  // Inside `log`. See log/history.h.
   std::filesystem::path store;
   // Holds the next four, which share files with the store: `root`, or `store` if that is apart.
   std::filesystem::path shelf;

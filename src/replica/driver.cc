@@ -434,12 +434,14 @@ void Driver::Publish() {
 }
 
 void Driver::Load(const raft::LoadRequest& request) {
+  const std::shared_ptr<const log::Log> log = writer_.log();
+  std::vector<raft::Entry> entries;
   try {
-    auto entries = writer_.log()->Read(request.first, request.last, request.max_bytes);
-    node_.Tell([&](raft::Node& node) { node.OnLoaded(request.id, std::move(entries)); });
+    entries = log->Read(request.first, request.last, request.max_bytes);
   } catch (const Error& error) {
-    options_.halt(error);
+    if (!TrimDamaged(resources_, *log, request.first, error)) return options_.halt(error);
   }
+  node_.Tell([&](raft::Node& node) { node.OnLoaded(request.id, std::move(entries)); });
 }
 
 void Driver::OnApplied(std::span<const raft::Entry> entries) {

@@ -14,6 +14,7 @@
 #include "replica/copy/catch_up.h"
 #include "replica/force_veto.h"
 #include "replica/goals.h"
+#include "replica/history_reader.h"
 #include "replica/leader_reads.h"
 #include "replica/lineage.h"
 #include "replica/lost_writes.h"
@@ -90,6 +91,7 @@ class Driver {
   Goals write_concerns_;  // Pursued in every round.
   StatusTracker tracker_;
   Retention retention_;
+  HistoryReader history_reader_{resources_, handshake_, tracker_};
   std::mutex on_note_mutex_;
   std::vector<std::function<void(const MemberId&, std::string_view)>> on_note_;
   std::mutex late_mutex_;

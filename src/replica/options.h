@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <string>
@@ -8,6 +9,10 @@
 #include "base/set_version.h"
 #include "base/types.h"
 #include "tls/config.h"
+
+namespace underway::runtime {
+class Scheduler;
+}
 
 namespace underway::replica {
 
@@ -28,6 +33,8 @@ struct Options {
   uint64_t log_retention_bytes = uint64_t{1} << 30;
   // Whether to keep far more, as the disk allows, while a member that is behind or down needs it.
   bool log_stretches = true;
+  // How long trimmed entries stay in the history, as far as the disk allows.
+  std::chrono::hours history_time{24};
   // The most that this member sends to one that copies its store.
   uint64_t copy_bytes_per_second = uint64_t{256} << 20;
   // Writes are pushed back once a majority have this much log left to apply.
@@ -43,6 +50,8 @@ struct Options {
   int newest_format = 0;                // Reported to the other members; see MemberStatus.
   int set_version = kNewestSetVersion;  // The newest that this binary reads.
 
+  // Paces the compression of the history, which stays raw without one.
+  runtime::Scheduler* scheduler = nullptr;
   // On the disk that holds a directory. Tests put a small disk here.
   std::function<uint64_t(const std::filesystem::path&)> free_bytes = [](const auto& path) {
     return std::filesystem::space(path).available;

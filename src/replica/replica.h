@@ -19,6 +19,7 @@
 #include "base/set_version.h"
 #include "base/stamp.h"
 #include "base/types.h"
+#include "raft/entry.h"
 #include "replica/copy/manifest.h"
 #include "replica/majority_clock.h"
 #include "replica/options.h"
@@ -93,6 +94,13 @@ class Replica {
 
   // The durable log, whose end may not be committed.
   std::shared_ptr<const log::Log> log() const;
+  // About `max_bytes` of consecutive applied entries from `first` on: from the log, the history or
+  // another member. Empty if `first` is not yet applied and durable here. It blocks. Throws
+  // kChangeStreamHistoryLost if no member has it, kDataCorruptionDetected if the only copy is
+  // damaged, and a retryable error if a member that may have it cannot say.
+  std::vector<raft::Entry> ReadHistory(Position first, size_t max_bytes);
+  // What the history takes of the store's disk. It gives that back as the disk fills.
+  uint64_t HistoryBytesBesideStore() const;
 
   // --- Time. None of these takes a lock. ---
 

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "log/history.h"
 #include "log/writer.h"
 #include "replica/directory.h"
 #include "replica/options.h"
@@ -24,6 +25,10 @@ struct Resources {
   std::mutex storage_mutex;
   // Where the log of the latest copy ends. The others keep what follows.
   std::atomic<Position> spooled;
+  // The log is to begin after this, since a segment up to there is damaged.
+  std::atomic<Position> damaged_through;
+  log::History history{directory.history, *writer.log(),
+                       [this](const std::filesystem::path& file) { writer.Discard(file); }};
 };
 
 }  // namespace underway::replica

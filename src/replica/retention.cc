@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "replica/history_compressor.h"
 
 namespace underway::replica {
 namespace {
@@ -25,6 +26,10 @@ constexpr uint64_t kTightRetentionBytes = 16 << 20;
 constexpr uint64_t kBacklogMarginBytes = 96 << 20;
 constexpr uint64_t kResumeBytes = 24 << 20;
 
+// Freeing a file can hold up the log's syncs.
+constexpr int kMostDropsPerRound = 4;
+
+metrics::Gauge history_bytes("underway_history_bytes", "Bytes of older entries in the history.");
 metrics::Gauge log_bytes("underway_log_bytes", "Bytes of entries that the log holds.");
 
 }  // namespace
@@ -39,11 +44,14 @@ void Retention::Run() {
       const raft::Status status = resources_.node.status();
       if (status.installing) {
         least_unapplied_ = UINT64_MAX;
+        resources_.history.Clear();  // The copy needs the room, and brings another log.
         continue;
       }
       tracker_.ReportLastUnboundedCopy(resources_.machine.LastUnboundedCopy());
+      resources_.history.Follow(*resources_.writer.log());
       MeasureSpace(status);
       Trim(status, needed);
+      ShrinkHistory();
       Sweep(status);
     }
   });
@@ -108,6 +116,8 @@ void Retention::MeasureSpace(const raft::Status& status) {
     return free_bytes(resources_.directory.shelf) < store_needs + more ||
            free_bytes(resources_.directory.log) < log_needs + more;
   };
+  while (lacks(kTightBytes) && resources_.history.Shrink(0, INT64_MAX)) {
+  }
   if (lacks(0)) resources_.options.make_room();
   const bool is_short = lacks(0);
   tracker_.ReportShortOfSpace(is_short);
@@ -128,7 +138,8 @@ uint64_t Retention::KeptBytes() const {
 uint64_t Retention::LimitBytes(uint64_t held_bytes) const {
   const uint64_t least = KeptBytes() + (tight_ ? kTightRetentionBytes : kGraceBytes);
   if (!resources_.options.log_stretches) return least;
-  const uint64_t room = resources_.options.free_bytes(resources_.directory.log) + held_bytes;
+  const uint64_t room = resources_.options.free_bytes(resources_.directory.log) + held_bytes +
+                        resources_.history.bytes();
   const uint64_t openable = sysconf(_SC_OPEN_MAX) * kBytesPerDescriptor;
   return std::max(least, std::min({room / kDiskShare, openable, kStretchLimitBytes}));
 }
@@ -141,7 +152,8 @@ void Retention::Trim(const raft::Status& status, Position needed) {
   log_bytes.Set(held_bytes);
   const uint64_t unflushed = log->BytesAfter(machine.DurablePosition());
   const uint64_t unapplied = log->BytesAfter(status.applied);
-  if (unflushed > unapplied + std::min(keep, kReplayBytes)) {
+  const Position damaged = resources_.damaged_through;
+  if (unflushed > unapplied + std::min(keep, kReplayBytes) || machine.DurablePosition() < damaged) {
     // It can wait long behind other flushes, and each of those frees some of the log.
     InBackground("retention-sync", flushing_, [&machine] { machine.Sync(); });
   }
@@ -163,12 +175,52 @@ void Retention::Trim(const raft::Status& status, Position needed) {
   if (!base && log->index().base().position == 0) {
     base = log->TrimPoint(std::min(needed, HeldByAll()), kShortHistoryBytes);
   }
+  if (damaged > log->index().base().position) {
+    base = std::max(base, log->TrimPoint(std::min(damaged, durable), 0));
+  }
   if (tight_) resources_.writer.MakeRoom([](log::Log& changing) { changing.RemoveSpares(); });
   if (!base) return;
   resources_.node.Tell([&](raft::Node& node) {
     if (*base > node.log().base().position) node.Compact(*base);
   });
-  resources_.writer.MakeRoom([&](log::Log& changing) { changing.Trim(*base, 0); });
+  const size_t kept = KeepAsHistory(*log, *base);
+  resources_.writer.MakeRoom(
+      [&](log::Log& changing) { kept > 0 ? changing.Release(kept) : changing.Trim(*base, 0); });
+}
+
+// Returns how many segments it kept.
+size_t Retention::KeepAsHistory(const log::Log& log, Position base) {
+  if (tight_ || resources_.options.history_time.count() == 0) return 0;
+  size_t kept = 0;
+  try {
+    for (const log::OldSegment& segment : log.Droppable(base)) {
+      resources_.history.Keep(segment, tracker_.clock().ReachedMillis());
+      ++kept;
+    }
+  } catch (const std::exception& error) {
+    LogWarning("the history before entry {} is dropped: {}", base, error.what());
+    resources_.history.Clear();
+    return 0;
+  }
+  return kept;
+}
+
+// The log and the history have one share of the disk, and the log comes first.
+void Retention::ShrinkHistory() {
+  log::History& history = resources_.history;
+  const uint64_t held_bytes = resources_.writer.log()->BytesAfter(0);
+  const uint64_t free = resources_.options.free_bytes(resources_.directory.log);
+  const uint64_t share = (free + held_bytes + history.bytes()) / kDiskShare;
+  const std::chrono::milliseconds age = resources_.options.history_time;
+  const int64_t oldest_ms =
+      age.count() == 0 ? INT64_MAX : tracker_.clock().ReachedMillis() - age.count();
+  for (int i = 0; i < kMostDropsPerRound; ++i) {
+    if (!history.Shrink(share - std::min(share, held_bytes), oldest_ms)) break;
+  }
+  history_bytes.Set(history.bytes());
+  if (resources_.options.scheduler != nullptr && history.may_have_raw()) {
+    InBackground("history", compressing_, [this] { CompressHistory(resources_); });
+  }
 }
 
 void Retention::Sweep(const raft::Status& status) {

@@ -4,8 +4,10 @@
 // Options::log_retention_bytes, and more, up to a limit, while another member still needs it. Every
 // member keeps that, since any may be the next to lead.
 //
-// It also tells the set when this member is short of space. The log gives way first, and then
-// what was deleted.
+// What it trims joins the history, which is kept for Options::history_time as far as room allows.
+//
+// It also tells the set when this member is short of space. The history gives way first, then the
+// log, and then what was deleted.
 //
 // Trimming never waits for a flush, so what is not yet flushed is bounded by the store's memtables.
 // What is not yet applied is bounded by refusing writes on a leader, and entries on a follower.
@@ -51,6 +53,8 @@ class Retention {
   uint64_t KeptBytes() const;
   void MeasureSpace(const raft::Status& status);
   void Trim(const raft::Status& status, Position needed);
+  size_t KeepAsHistory(const log::Log& log, Position base);
+  void ShrinkHistory();
   void Sweep(const raft::Status& status);
 
   Resources& resources_;
@@ -67,6 +71,7 @@ class Retention {
   bool swept_ = false;
   std::atomic<bool> flushing_ = false;
   std::atomic<bool> freeing_ = false;
+  std::atomic<bool> compressing_ = false;
   std::atomic<bool> takes_entries_ = true;
   std::atomic<bool> backlogged_ = false;
 };

@@ -161,6 +161,8 @@ bool CatchUp::Install(const Download& download) {
   const Directory& directory = resources_.directory;
   const std::shared_ptr<log::Log>& spool = download.spool();
   const std::lock_guard storage(resources_.storage_mutex);
+  resources_.history.Clear();
+  resources_.damaged_through = 0;
   try {
     RequireRoomForLog(resources_.options, *spool);
   } catch (const Error&) {

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/logging.h"
+#include "replica/history_reader.h"
 #include "replica/log_tail.h"
 #include "replica/recovery.h"
 #include "replica/waits.h"
@@ -208,7 +209,7 @@ std::vector<raft::Entry> Checkpoints::ReadCommitted(raft::LogPoint after) {
   try {
     return log->Read(after.position + 1, std::min(status.commit, status.durable), kChunkBytes);
   } catch (const Error& error) {
-    resources_.options.halt(error);
+    if (!TrimDamaged(resources_, *log, after.position + 1, error)) resources_.options.halt(error);
     throw;
   }
 }

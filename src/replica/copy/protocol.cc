@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "base/logging.h"
 #include "log/frame.h"
+#include "replica/history_reader.h"
 #include "replica/peer/packer.h"
 
 namespace underway::replica {
@@ -22,8 +23,9 @@ enum class Verb : uint8_t {
   kReadLog = 3,
   kClose = 4,
   kReadCommitted = 5,
-  kRecheck = 6,   // Only advice, so it may go to a release before 0.5, which refuses it.
-  kJobsLeft = 7,  // Likewise.
+  kRecheck = 6,      // Only advice, so it may go to a release before 0.5, which refuses it.
+  kJobsLeft = 7,     // Likewise.
+  kReadHistory = 8,  // From set version 7.
 };
 
 // A request is a verb and three numbers. An answer is its body, an error code or 0, and a checksum.
@@ -114,6 +116,11 @@ std::string Answer(std::string_view request, const MemberId& receiver, Checkpoin
     case Verb::kReadCommitted:
       CheckSet(first, resources.node.status());
       log::PutEntries(out, checkpoints.ReadCommitted({Term(second), Position(third)}));
+      return out;
+    case Verb::kReadHistory:
+      CheckSet(first, resources.node.status());
+      log::PutEntries(out,
+                      ReadOwnHistory(resources, Position(second), std::min(third, kChunkBytes)));
       return out;
     case Verb::kRecheck:
       checkpoints.Recheck(first, second);
@@ -211,6 +218,11 @@ std::vector<raft::Entry> RemoteCheckpoints::ReadLog(uint64_t id, raft::LogPoint 
 std::vector<raft::Entry> RemoteCheckpoints::ReadCommitted(uint64_t set_id, raft::LogPoint after) {
   return CallForEntries(
       Request(Verb::kReadCommitted, set_id, after.term.number(), after.position.number()));
+}
+
+std::vector<raft::Entry> RemoteCheckpoints::ReadHistory(uint64_t set_id, Position first,
+                                                        size_t max_bytes) {
+  return CallForEntries(Request(Verb::kReadHistory, set_id, first.number(), max_bytes));
 }
 
 void RemoteCheckpoints::Recheck(uint64_t id, size_t file) {

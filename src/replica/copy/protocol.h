@@ -35,6 +35,7 @@ class RemoteCheckpoints {
   std::string ReadFile(uint64_t id, size_t file, uint64_t offset);
   std::vector<raft::Entry> ReadLog(uint64_t id, raft::LogPoint after);
   std::vector<raft::Entry> ReadCommitted(uint64_t set_id, raft::LogPoint after);
+  std::vector<raft::Entry> ReadHistory(uint64_t set_id, Position first, size_t max_bytes);
   void Recheck(uint64_t id, size_t file);
   JobsLeft UnfinishedJobs();
   void Close(uint64_t id);
