@@ -150,11 +150,7 @@ struct Applier::State {
     if (run_bytes >= kStepBytes) FinishRun(position);
   }
 
-  // A member of 0.4.0 that copied this store would take a later document's entries for leftovers.
-  bool LeftoversMustGoFirst() const { return set_version() < kSetVersion5; }
-
   void Gather(effect::Writes writes) {
-    if (leftovers.Conflicts(writes) && LeftoversMustGoFirst()) leftovers.Finish();
     if (run.empty()) before_run = store.Current();
     const store::CollectionView* collection = before_run->FindCollection(writes.collection);
     const size_t indexes = collection != nullptr ? collection->definition().indexes.size() : 0;
@@ -164,7 +160,6 @@ struct Applier::State {
 
   void TakePiece(Position position, const effect::Piece& piece, std::string_view payload) {
     FinishRun(position - 1);
-    if (LeftoversMustGoFirst()) leftovers.Finish();  // A piece does not show what it inserts.
     store.Run([&](Step& step) {
       pieces.Add(piece, payload, step);
       Advance(step, position);
@@ -223,7 +218,6 @@ struct Applier::State {
   NetChanges changes;
   Pieces pieces;
   LeftoverThread leftovers;
-  std::function<int()> set_version = [] { return 0; };
 
   std::mutex pinning_mutex;
   Pins pins;
@@ -237,10 +231,6 @@ Applier::Applier(store::Store& store, int threads, size_t least_share)
           least_share)) {}
 
 Applier::~Applier() = default;
-
-void Applier::FollowSetVersion(std::function<int()> set_version) {
-  state_->set_version = std::move(set_version);
-}
 
 void Applier::Apply(std::span<const Committed> entries) {
   State& s = *state_;

@@ -21,9 +21,6 @@ class Applier {
   explicit Applier(store::Store& store, int threads = 0, size_t least_share = 200);
   ~Applier();
 
-  // Before the first Apply. Without it, the applier takes other members to be of any release.
-  void FollowSetVersion(std::function<int()> set_version);
-
   // Applies consecutive entries, and returns once readers see them all. One thread at a time.
   // Each payload is an encoded effect::Entry.
   // Throws if the disk fails or an entry is newer than this binary: the member must then stop.

@@ -4,7 +4,6 @@
 #include <atomic>
 #include <thread>
 
-#include "effect/entry.h"
 #include "store/leftovers.h"
 #include "store/store.h"
 
@@ -17,14 +16,9 @@ class LeftoverThread {
 
   // Call after each step that may have deleted documents.
   void Observe();
-  // Whether `writes` could insert a document again whose entries are still being removed.
-  bool Conflicts(const effect::Writes& writes) const;
-  // Removes all that are left, on the calling thread.
-  void Finish();
 
  private:
   store::Store& store_;
-  store::Leftovers observed_;
   store::LeftoverRemover remover_;  // Used only inside steps.
   std::atomic<bool> running_ = false;
   std::jthread thread_;

@@ -25,12 +25,7 @@ bson::Document KeyOption::Run(client::Client& client, const std::string& address
   bson::Builder proven;
   proven.AddAll(command).Add(
       "keyProof", member::KeyProof(key, bson::Field(version, "processId").value, connection));
-  try {
-    return client.RunOn(address, "admin", proven.Finish());
-  } catch (const Error& error) {
-    if (error.code() != client::kUnknownField) throw;
-    return client.RunOn(address, "admin", command);  // Releases before 0.5 ask for no proof.
-  }
+  return client.RunOn(address, "admin", proven.Finish());
 }
 
 }  // namespace underway::cli

@@ -14,9 +14,6 @@
 
 namespace underway::client {
 
-// How a member of an earlier release refuses a field that it does not know.
-inline constexpr Code kUnknownField{40415};
-
 struct Namespace {
   // Of "DATABASE.COLLECTION".
   static Namespace Parse(std::string_view text);

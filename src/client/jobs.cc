@@ -226,18 +226,10 @@ std::optional<int64_t> StartReplacement(Client& client, const Namespace& ns, bso
                                            : LatestJob(ListJobs(client, true), false, built_it);
     if (job || (how == Replace::kIfDifferent && !IsTruthy(named[0]["building"]))) return job;
   }
-  const auto start = [&](bool as_is) {
-    bson::Builder command = BuildCommand(ns, index, docs_per_second);
-    if (as_is) command.Add("asIs", true);
-    const bson::Document reply = client.Run(ns.database, command.Add("replace", true).Finish());
-    return bson::ToInteger(bson::Field(reply, "jobId"));
-  };
-  try {
-    return start(how == Replace::kAsIs);
-  } catch (const Error& error) {
-    if (how != Replace::kAsIs || error.code() != kUnknownField) throw;
-    return start(false);  // The leader is yet to be upgraded from 0.4.
-  }
+  bson::Builder command = BuildCommand(ns, index, docs_per_second);
+  if (how == Replace::kAsIs) command.Add("asIs", true);
+  const bson::Document reply = client.Run(ns.database, command.Add("replace", true).Finish());
+  return bson::ToInteger(bson::Field(reply, "jobId"));
 }
 
 std::optional<int64_t> StartMigration(Client& client, const Namespace& ns, int format,

@@ -86,7 +86,6 @@ void MakeUnique(Call& call, const store::CollectionView& collection, const catal
 
 void ChangeUniqueness(Call& call, const store::CollectionView& collection, const std::string& name,
                       const Arguments& options) {
-  RequireSetVersion4(call, "changing whether an index is unique");
   const catalog::Index* index = collection.definition().FindIndex(name);
   if (name == "_id_") Fail(Code::kInvalidOptions, "the _id index is always unique");
   // A leader that refuses duplicates by an index that it lacks would hold every write.
@@ -119,16 +118,10 @@ void ChangeUniqueness(Call& call, const store::CollectionView& collection, const
 // With `hidden` too, it is one entry, so that a change of leader cannot come between the two.
 void ChangeExpiry(Call& call, const catalog::Collection& collection, const std::string& name,
                   bson::Value value, std::optional<bool> hidden) {
-  RequireSetVersion4(call, "a TTL index");
   if (name == "_id_") Fail(Code::kInvalidOptions, "the _id index cannot expire documents");
   const catalog::Index* index = collection.FindIndex(name);
   if (index == nullptr) Fail(Code::kIndexNotFound, "index not found with name [{}]", name);
   const int64_t seconds = index::ParseExpiry(value, index->spec.key, Code::kInvalidOptions);
-  if (hidden && !call.member().replica().AllMembersRead(kSetVersion6)) {
-    Fail(Code::kIllegalOperation,
-         "until every member has run release 0.5.0 or later, change hidden and expireAfterSeconds "
-         "with one collMod each");
-  }
   bson::Builder fields;
   const std::optional<int64_t> old = index->spec.expire_after_seconds;
   if (!hidden || old != seconds) {

@@ -37,7 +37,6 @@ int64_t ParseCommitQuorum(Call& call) {
     Fail(kUnsatisfiableCommitQuorum, "commitQuorum is more than the set's {} members", voters);
   }
   if (members <= voters / 2 + 1) return 0;
-  RequireSetVersion4(call, "a commitQuorum of more than a majority");
   return members;
 }
 

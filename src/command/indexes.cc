@@ -172,11 +172,7 @@ void CreateIndexes(Call& call) {
   CheckText(call.arguments()["indexes"]);
   const catalog::Collection* existing = call.snapshot()->catalog().Find(ns);
   SpellFiltersAlike(specs, existing);
-  for (const catalog::IndexSpec& spec : specs) {
-    if (spec.expire_after_seconds) RequireSetVersion4(call, "a TTL index");
-  }
   if (!NamesToPrepare(call).empty()) {
-    RequireSetVersion4(call, "prepareUnique");
     if (!call.arguments().Flag("wait", true)) {
       Fail(Code::kInvalidOptions, "prepareUnique is set when the build ends, so it needs wait");
     }
@@ -185,7 +181,6 @@ void CreateIndexes(Call& call) {
   catalog::Change change = catalog::StartBuild{ns, specs, rate};
   write::Precondition precondition;
   if (call.arguments().Flag("replace")) {
-    RequireSetVersion4(call, "replacing an index");
     if (specs.size() != 1) Fail(Code::kBadValue, "replace takes one index");
     change = catalog::ReplaceIndex{ns, specs.front(), rate};
     if (call.arguments().Flag("asIs")) precondition = HasDefinition(ns, specs.front());
@@ -291,12 +286,6 @@ ChosenIndex ChooseIndex(const catalog::Collection& collection, const bson::Eleme
   };
   const bool succeeds = found == collection.FindSuccessor(found->spec.name);
   return {found->spec.name, succeeds ? found : nullptr, keeps_key};
-}
-
-void RequireSetVersion4(Call& call, std::string_view feature) {
-  if (call.member().replica().AllMembersRead(kSetVersion4)) return;
-  Fail(Code::kIllegalOperation, "{} needs every member to have run release 0.4.0 or later",
-       feature);
 }
 
 const catalog::Index* FirstLacking(const store::CollectionView& collection) {

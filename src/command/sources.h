@@ -42,9 +42,6 @@ struct ChosenIndex {
 };
 ChosenIndex ChooseIndex(const catalog::Collection& collection, const bson::Element& which);
 
-// Throws, naming `feature`, until every member runs a release that has it.
-void RequireSetVersion4(Call& call, std::string_view feature);
-
 // $indexStats.
 std::vector<bson::Document> IndexStatistics(Call& call, const store::CollectionView& collection);
 

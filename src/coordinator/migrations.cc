@@ -17,15 +17,9 @@ constexpr int kAbsentHolderClaim = 1000;  // Above any other, since its progress
 // A stuck member gets only a turn that nobody else wants, without which it could not recover.
 constexpr int kStuckClaim = -1;
 
-bool HoldsCopyTurn(const Job& job, const MemberId& member, const Progress& progress) {
-  // A leader of release 0.3.1 grants only slots.
-  return job.copiers.contains(member) ||
-         (job.slots.contains(member) && progress.need == Need::kWholeTurn);
-}
-
-// Whether the member should be advancing. Release 0.3.1 does not report its work.
+// Whether the member should be advancing.
 bool IsDueToAdvance(const Job& job, const MemberId& member, const Progress& progress) {
-  if (job.paused || progress.stalled || progress.need == Need::kWholeTurn) return false;
+  if (job.paused || progress.stalled || progress.need == Need::kUnknown) return false;
   return progress.need == Need::kNothing || job.slots.contains(member) ||
          (progress.need == Need::kCopyTurn && job.copiers.contains(member));
 }
@@ -128,11 +122,7 @@ class Migrations::Round {
     catalog::AssignSlots assignment{job.id};
     if (const std::optional<MemberId> member = Switcher(job)) assignment.members.insert(*member);
     for (const MemberId& member : copiers) {
-      if (!Claim(member, job)) continue;
-      assignment.copiers.insert(member);
-      const bool whole = reports_.contains(member) ? Of(member, job).need == Need::kWholeTurn
-                                                   : job.slots.contains(member);
-      if (whole) assignment.members.insert(member);
+      if (Claim(member, job)) assignment.copiers.insert(member);
     }
     return assignment;
   }
@@ -190,7 +180,7 @@ class Migrations::Round {
     }
     if (!Knows(member, job)) return std::nullopt;
     const Progress& progress = Of(member, job);
-    const bool holds = HoldsCopyTurn(job, member, progress);
+    const bool holds = job.copiers.contains(member);
     // A holder's own copy takes the space by which it judges, so it keeps its turn to the end.
     if (progress.need == Need::kSwitchTurn || (progress.need == Need::kNothing && !holds)) {
       return std::nullopt;

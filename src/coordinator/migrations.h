@@ -1,6 +1,6 @@
 // The leader's decisions on running migrations: who may copy, who may switch, and when to commit.
 //
-// Members with room copy at once. Those that are short of space, or of release 0.3.1, take turns,
+// Members with room copy at once. Those that are short of space take turns,
 // a minority at a time across all migrations. Members switch one at a time, the leader last. The
 // others wait for a member only while its job advances, and not for long once a majority is ready.
 #pragma once

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/coding.h"
 #include "bson/record.h"
 
 namespace underway::coordinator {
@@ -33,19 +32,6 @@ namespace {
 
 constexpr int32_t kVersion = 1;
 
-// As release 0.3.1 computes it, from every collection.
-uint64_t OlderDigest(const catalog::Catalog& catalog) {
-  std::string states;
-  for (const auto& [ns, collection] : catalog.collections) {
-    for (const catalog::Index& index : collection->indexes) {
-      if (index.state == catalog::IndexState::kBuilding) continue;
-      PutFixed(states, index.id);
-      PutFixed(states, index.state);
-    }
-  }
-  return Checksum(states);
-}
-
 }  // namespace
 
 std::string Encode(const Report& report) { return bson::EncodeRecord(report, kVersion).Release(); }
@@ -59,8 +45,7 @@ Report MakeReport(const View& view) {
                 .progress = view.progress,
                 .has_all_enforced = view.has_all_enforced,
                 .has_all_committed = view.has_all_committed,
-                .indexes_digest =
-                    view.set_version_4 ? view.catalog.indexes_digest : OlderDigest(view.catalog),
+                .indexes_digest = view.catalog.indexes_digest,
                 .verifications = view.catalog.Verifications(view.self),
                 .unready = view.unready,
                 .next_id = view.catalog.next_id,

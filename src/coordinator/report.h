@@ -12,7 +12,7 @@ namespace underway::coordinator {
 
 // What a member needs from the leader to go on with a migration. Reports carry the number.
 enum class Need : uint8_t {
-  kWholeTurn,   // It is of release 0.3.1, which copies and switches in one turn.
+  kUnknown,     // It has not heard of the job.
   kNothing,     // It has room, and is copying.
   kCopyTurn,    // It is short of space.
   kSwitchTurn,  // Its new copy is whole.
@@ -31,7 +31,7 @@ struct Progress {
   // Of its unfinished copy, rounded up; 0 if it has none. It only orders turns, and need not be
   // durable.
   int percent = 0;
-  Need need = Need::kWholeTurn;
+  Need need = Need::kUnknown;
   uint64_t work = 0;  // Changes whenever the job advances.
 };
 
@@ -45,7 +45,6 @@ struct View {
   bool has_all_committed = true;     // Likewise for every committed index.
   std::set<catalog::JobId> unready;  // The builds with an index that is incomplete here.
   std::map<catalog::JobId, double> seconds_left;  // What they need to scan and merge, if known.
-  bool set_version_4 = true;                      // Whether the set has reached it.
   int yields = 0;                                 // How often it has lately led and got stuck.
 
   // The rest matters only on a leader whose term's first entry is applied.

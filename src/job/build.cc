@@ -54,7 +54,6 @@ void Builder::Bind() {
              .references = state_.references};
   source_.targets.functions.resize(state_.targets.size());
   if (migrating()) source_.targets.new_copy = collection.layout().next;
-  if (!migrating()) source_.targets.on_repeats = [this](bson::View d) { NoteRepeats(d); };
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
     if (const store::BoundTarget* bound = collection.FindTarget(state_.targets[slot])) {
       targets_[slot] = bound->target;
@@ -107,8 +106,6 @@ void Builder::Scan() {
   RangeSet left = reach;
   source_.hold = MayHoldRuns();
   ScanRound(env_, source_, files_, *scan_cuts_, speed_, buffers_, left, state_.runs);
-  // Its record must outlive any checkpoint that has passed the document.
-  if (met_repeats_.exchange(false)) store_.Barrier();
   state_.scan_left.Remove(reach);
   state_.scan_left.Add(left);
   if (state_.scan_left.empty()) pinned_.reset();
@@ -117,11 +114,6 @@ void Builder::Scan() {
   Save();
   // An ingest outlives a crash, so the snapshots that its entries came from must too.
   if (state_.phase == Phase::kMerge) saver_.Wait();
-}
-
-void Builder::NoteRepeats(bson::View document) {
-  if (met_repeats_.exchange(true)) return;
-  store_.Run([&](store::Step& step) { RecordRepeats(step, work_.job, document); });
 }
 
 bool Builder::Outpaced() const { return env_.progress.Read().tally.scanned > outpaced_at_; }

@@ -73,7 +73,6 @@ class Builder {
   void NextRound();
   bool MayHoldRuns() const;
   void Scan();
-  void NoteRepeats(bson::View document);
   bool Outpaced() const;
   void PinIfOutpaced();
   RangeSet ScanReach();
@@ -106,8 +105,7 @@ class Builder {
   Saver saver_;
   Checkpoint state_;
   bool complete_ = false;
-  std::atomic<bool> met_repeats_ = false;  // In this round.
-  bool worked_ = false;                    // A round has begun.
+  bool worked_ = false;  // A round has begun.
   // Whether `state_` may rest on a step that is not yet durable. The first round's may: it reads a
   // snapshot until the first barrier ends.
   bool needs_barrier_ = true;

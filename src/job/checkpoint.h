@@ -78,9 +78,7 @@ struct ComparisonCheckpoint {
 enum class RecordKind : char {
   kBuild = 'b',
   kVerdict = 'v',
-  // The build met a document that releases before 0.4.0 find unindexable. It holds that document's
-  // `_id`, as text, and lasts while the job runs.
-  kRepeats = 'r',
+  // Releases up to 0.5.2 also wrote records of kind 'r', which are discarded.
 };
 std::string RecordKey(RecordKind kind, uint64_t id);
 

@@ -298,7 +298,6 @@ class Engine::Parts {
     if (copying_.exchange(copying) != copying) runner_.Wake();
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     coordinator::View view{.catalog = snapshot->catalog(), .self = self_, .leading = leading};
-    view.set_version_4 = replica_.AllMembersRead(kSetVersion4);
     view.yields = static_cast<int>(status.yields);
     if (status.state == replica::State::kPrimary && status.term != led_from_.term) {
       led_from_ = {status.term, status.applied};
@@ -373,8 +372,6 @@ class Engine::Parts {
       if (!progress.complete) continue;
       try {
         progress.objection = FindUnindexable(snapshot, job);
-        if (!progress.objection && !view.set_version_4)
-          progress.objection = FindRepeats(snapshot, id);
       } catch (const Error& error) {  // It holds up no other job.
         LogError("job {} cannot be checked, so this member does not vote: {}", id, error.what());
         progress.complete = false;

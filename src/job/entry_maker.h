@@ -30,9 +30,6 @@ struct Targets {
   // Their copy, if it is not the documents' own.
   std::optional<store::Copy> new_copy;
 
-  // Told of each document that index::Keys::fits_only_as_distinct, on any worker.
-  std::function<void(bson::View)> on_repeats = [](bson::View /*document*/) {};
-
   // What they read of a document: first the fields of each index in turn. None if they need it all.
   std::optional<std::vector<std::string>> Paths() const;
 };
@@ -165,13 +162,13 @@ class EntryMaker {
     const bool small =
         slot.function.generator() == nullptr || document.bytes().size() < large_.least_bytes;
     if (small && slot.function.Generate(document, key_, entries_, large_.least_bytes)) {
-      return Pour(slot, document, entries_, sink);
+      return Pour(slot, entries_, sink);
     }
     sink.Reserve(0);  // A full buffer is written before others have to wait for that.
     const std::lock_guard lock(large_.mutex);
     store::Entries entries;
     slot.function.Generate(document, key_, entries);
-    Pour(slot, document, entries, sink);
+    Pour(slot, entries, sink);
     if (entries.bytes() >= large_.least_bytes) sink.Release();
   }
 
@@ -198,9 +195,7 @@ class EntryMaker {
     sink.Commit(1 + entry.key.size(), entry.value.size(), FieldsOf(slot, entry.key));
   }
 
-  void Pour(const Slot& slot, bson::View document, const store::Entries& entries,
-            auto& sink) const {
-    if (entries.fits_only_as_distinct()) targets_.on_repeats(document);
+  void Pour(const Slot& slot, const store::Entries& entries, auto& sink) const {
     for (const store::Entry& entry : entries) Put(slot, entry, sink);
     if (entries.multikey() != 0) sink.AddMultikey(slot.number, entries.multikey());
   }

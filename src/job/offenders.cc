@@ -93,17 +93,4 @@ std::optional<Error> FindUnindexable(const store::Snapshot& snapshot, const cata
   return std::nullopt;
 }
 
-void RecordRepeats(store::Step& step, catalog::JobId job, bson::View document) {
-  step.PutJobRecord(RecordKey(RecordKind::kRepeats, job), Shown(document["_id"]));
-}
-
-std::optional<Error> FindRepeats(const store::Snapshot& snapshot, catalog::JobId job) {
-  const std::optional<std::string> id = snapshot.JobRecord(RecordKey(RecordKind::kRepeats, job));
-  if (!id) return std::nullopt;
-  return Error(Code::kBadValue,
-               fmt::format("until every member has run release 0.4.0 or later, a document may have "
-                           "at most {} keys in an index, equal ones included, in _id {}",
-                           index::kMaxKeysPerDocument, *id));
-}
-
 }  // namespace underway::job

@@ -31,9 +31,4 @@ Error DuplicateKeyError(const store::CollectionView& collection, const catalog::
 // An error that names the first document that one of a complete job's indexes cannot hold.
 std::optional<Error> FindUnindexable(const store::Snapshot& snapshot, const catalog::Job& job);
 
-// For a document that index::Keys::fits_only_as_distinct. A member of a release before 0.4.0 would
-// leave it out of the index, so the build must not commit while there is one.
-void RecordRepeats(store::Step& step, catalog::JobId job, bson::View document);
-std::optional<Error> FindRepeats(const store::Snapshot& snapshot, catalog::JobId job);
-
 }  // namespace underway::job

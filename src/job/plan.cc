@@ -112,7 +112,6 @@ class Planner {
       if (!job.running()) continue;
       const std::string record = RecordKey(RecordKind::kVerdict, id);
       orphans_.erase(record);
-      orphans_.erase(RecordKey(RecordKind::kRepeats, id));
       if (!job.paused && std::ranges::count(inputs_.verdicts, id) > 0) {
         plan_.work.push_back({Work::Kind::kVerdict, record, job.collection, id});
       }

@@ -163,7 +163,6 @@ struct Member::Impl {
               .make_room = query::TemporaryFile::RevokeAll,
               .yielding_bytes = [this] { return replica.HistoryBytesBesideStore(); }}) {
     machine.FollowSetVersion([this] { return replica.set_version(); });
-    applier.FollowSetVersion([this] { return replica.set_version(); });
   }
 
   void WithoutJobs(const std::function<void()>& action) {

@@ -3,10 +3,8 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/set_version.h"
 #include "job/plan.h"
 #include "runtime/task.h"
-#include "store/leftovers.h"
 
 namespace underway::member {
 
@@ -22,9 +20,7 @@ void StoreMachine::Apply(std::span<const Committed> entries) {
 }
 
 Position StoreMachine::Checkpoint(const std::filesystem::path& directory) {
-  const Position position = set_version_() < kSetVersion4
-                                ? store::CheckpointWithoutLeftovers(store_, directory)
-                                : store_.Checkpoint(directory);
+  const Position position = store_.Checkpoint(directory);
   store_.MarkCheckpoint(directory, set_version_());
   return position;
 }

@@ -49,9 +49,7 @@ void Follower::On(const Heartbeat& heartbeat) {
   if (heartbeat.verify_position != 0 && heartbeat.verify_nonce == node_.nonce) {
     verify_position_ = std::max(verify_position_, heartbeat.verify_position);
   }
-  const bool untold = node_.config().set_version < kSetVersion4;
-  const ApplyProgress apply =
-      heartbeat.apply.value_or(ApplyProgress{untold ? heartbeat.commit.position : 0});
+  const ApplyProgress apply = heartbeat.apply.value_or(ApplyProgress());
   health_.Hear({heartbeat.last, heartbeat.commit, apply.majority});
   majority_applied_ = apply.majority;
   awaited_ = std::max(awaited_, apply.awaited);
@@ -59,10 +57,7 @@ void Follower::On(const Heartbeat& heartbeat) {
   HeartbeatReply reply = Report();
   reply.leader_last = heartbeat.last;
   if (heartbeat.wants_profile) reply.profile = node_.OwnProfile();
-  const bool tells_indexes =
-      node_.config().IsVoter(node_.self())
-          ? reply.profile && node_.index().ConfigAt(node_.commit).set_version >= kSetVersion6
-          : node_.config().set_version >= kSetVersion6;
+  const bool tells_indexes = reply.profile || !node_.config().IsVoter(node_.self());
   if (tells_indexes) reply.equipped_at = health_.ReportIndexes();
   node_.Send(leader_, std::move(reply));
   if (const auto id = health_.TakeQuestion()) node_.Send(leader_, ReadRequest{*id});

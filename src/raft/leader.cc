@@ -157,7 +157,7 @@ void Leader::StartRound(bool periodic) {
                       .last = node_.log.last(),
                       .commit = node_.commit_point(),
                       .wants_profile = periodic};
-  if (node_.config().set_version >= kSetVersion4) heartbeat.apply = {MajorityApplied(), awaited_};
+  heartbeat.apply = {MajorityApplied(), awaited_};
   for (Peer& peer : peers_) {
     if (periodic || peer.live()) peer.SendHeartbeat(heartbeat, last_verify_);
   }

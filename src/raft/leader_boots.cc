@@ -30,7 +30,7 @@ bool Leader::RefuseOutdated(const MemberId& from, const Message& message) {
   if (!node_.index().NamesOtherBoot(from, sender.nonce)) return false;
   if (!sender.verified && !logged_boots_.contains(sender.nonce)) return false;
   const auto* reply = std::get_if<HeartbeatReply>(&message.body);
-  if (reply != nullptr && reply->profile && reply->profile->set_version >= kSetVersion6) {
+  if (reply != nullptr && reply->profile) {
     node_.Send(from, Outdated{sender.nonce});
   }
   return true;
@@ -111,8 +111,8 @@ bool Leader::Admits(const Peer& peer) const {
 // is kept away for a copy only while there is a source, and a quorum without it.
 bool Leader::NeedsUniqueIndexes(const Peer& returned) const {
   const StoreState& store = node_.store;
-  if (!store.has_unique_indexes || node_.config().set_version < kSetVersion6 || !node_.verified ||
-      returned.progress().verified || std::ranges::count(voters_, &returned) == 0) {
+  if (!store.has_unique_indexes || !node_.verified || returned.progress().verified ||
+      std::ranges::count(voters_, &returned) == 0) {
     return false;
   }
   const bool just_elected = node_.now - elected_at_ < node_.limits().election_ticks;

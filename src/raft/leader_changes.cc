@@ -102,8 +102,7 @@ MemberId Leader::VoterUnawareOfJoiners() const {
 
 // Otherwise a set could grow until one crash leaves no member that can take inserts.
 bool Leader::Equipped(const Peer& joiner) const {
-  return node_.config().set_version < kSetVersion6 ||
-         joiner.progress().equipped_at >= node_.index().config_position();
+  return joiner.progress().equipped_at >= node_.index().config_position();
 }
 
 void Leader::PromoteJoiners() {
@@ -139,6 +138,7 @@ void Leader::RaiseSetVersion() {
   int common = node_.options.set_version;
   if (current.set_version >= common || !MayChangeMembership()) return;
   for (const Peer& peer : peers_) common = std::min(common, peer.profile().set_version);
+  common = std::max(common, kSetVersion6);  // A member that reads less is refused.
   if (common <= current.set_version) return;
   Config raised = current;
   raised.set_version = common;
@@ -153,7 +153,7 @@ void Leader::RaiseSetVersion() {
 // anyway, and would have to wait for every voter to hold this entry.
 void Leader::RecordSeeds() {
   const Config& current = node_.config();
-  if (current.set_version < kSetVersion6 || !MayChangeMembership()) return;
+  if (!MayChangeMembership()) return;
   if (current.EventualVoters() != current.Voters()) return;
   Config reported = ConfigWithReportedSeeds();
   if (reported == current) return;

@@ -67,8 +67,7 @@ std::optional<std::string> SeedsProblem(const Config& config, const std::vector<
 
 }  // namespace
 
-void CheckVoterCount(size_t count, int set_version) {
-  const bool spare = set_version >= kSetVersion6;
+void CheckVoterCount(size_t count, bool spare) {
   if (count == 0 || count > (spare ? kMaxVotersWithSpare : kMaxVoters)) {
     Fail(Code::kInvalidReplicaSetConfig, "a set has 1 to {} voting members{}, not {}", kMaxVoters,
          spare ? ", and one more while a member is replaced" : "", count);
@@ -110,8 +109,8 @@ Config ChangedConfig(Config current, const MembershipChange& change) {
   const bool removes_vote = current.IsVoter(change.member);
   Config next = NextVersion(std::move(current));
   Edit(next, change);
-  CheckVoterCount(next.Voters().size(), next.set_version);
-  CheckVoterCount(next.EventualVoters().size(), next.set_version);
+  CheckVoterCount(next.Voters().size(), /*spare=*/true);
+  CheckVoterCount(next.EventualVoters().size(), /*spare=*/true);
   if (next.members.size() > kMaxMembers) {
     Fail(Code::kInvalidReplicaSetConfig, "a set has at most {} members", kMaxMembers);
   }

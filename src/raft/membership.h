@@ -13,8 +13,8 @@
 
 namespace underway::raft {
 
-// Throws unless it is 1 to kMaxVoters, or one more in a running set whose version allows that.
-void CheckVoterCount(size_t count, int set_version = 0);
+// Throws unless it is 1 to kMaxVoters, or with `spare` one more, as in a running set.
+void CheckVoterCount(size_t count, bool spare = false);
 // Sorts, removes repeats, and checks the count.
 std::vector<MemberId> CheckedVoters(std::vector<MemberId> voters);
 

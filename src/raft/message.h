@@ -24,7 +24,7 @@ struct Sender {
 
 // What a member's binary and command line say.
 struct Profile {
-  int set_version = 0;          // The newest that it reads. Release 0.3 says 1.
+  int set_version = 0;          // The newest that it reads.
   uint32_t storage_format = 0;  // The newest that it knows.
   std::vector<MemberId> seeds;  // `--members`.
 };
@@ -36,7 +36,7 @@ struct VoteRequest {
   bool forced = false;
   std::vector<MemberId> voters;  // Only when founding or forcing a set: its members, sorted.
   // In a force that the sender has taken over, the survivor that the operator asked. Its vote is
-  // the proof that the operator still waits. From set version 6 on.
+  // the proof that the operator still waits.
   std::optional<MemberId> sponsor;
 };
 
@@ -68,7 +68,7 @@ struct AppendRefusal {
   LogPoint committed;  // The sender cannot rewind past this.
 };
 
-// Part of a heartbeat from set version 4 on.
+// Part of a heartbeat. Release 0.5.2 leaves it out until a new set has raised its version.
 struct ApplyProgress {
   Position majority = 0;  // A majority of the voters have applied this.
   Position awaited = 0;   // Report each step of applying up to here, unasked.
@@ -87,7 +87,7 @@ struct Heartbeat {
 };
 
 // In place of `equipped_at`: the sender lacks a unique index, and has not caught up. No index takes
-// effect so early, so release 0.5.0 concludes nothing from it.
+// effect so early.
 inline constexpr Position kAsksForIndexes = 1;
 
 struct HeartbeatReply {
@@ -97,7 +97,7 @@ struct HeartbeatReply {
   Position applied = 0;
   bool installing = false;
   std::optional<Profile> profile;
-  // StoreState::equipped_at. From set version 6 on, and from a voter only with its profile.
+  // StoreState::equipped_at. From a voter only with its profile.
   std::optional<Position> equipped_at;
 };
 
@@ -130,8 +130,7 @@ struct Note {
 // Tells a member that the set was forced without it. The sender's term says the rest.
 struct LeftOut {};
 
-// Tells a member to give up this boot's nonce, and its crash mark, and be verified again. From set
-// version 6 on.
+// Tells a member to give up this boot's nonce, and its crash mark, and be verified again.
 struct Outdated {
   uint64_t nonce = 0;
 };

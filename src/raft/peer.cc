@@ -160,7 +160,6 @@ void Peer::Rewind(Position previous, uint64_t delay_ticks) {
 }
 
 void Peer::SendHeartbeat(Heartbeat heartbeat, Position last_verify) {
-  if (!ReadsSetVersion()) heartbeat.apply.reset();
   if (!progress_.verified && progress_.verify_position <= node_.commit && progress_.nonce != 0) {
     heartbeat.verify_position = std::max(progress_.verify_position, last_verify);
     heartbeat.verify_nonce = progress_.nonce;

@@ -68,8 +68,8 @@ std::optional<raft::MembershipChange> NextChange(const raft::Status& status,
   return {{Kind::kRemove, *leaver}};
 }
 
-void CheckMembers(std::vector<MemberId> members, int set_version = 0) {
-  raft::CheckVoterCount(members.size(), set_version);
+void CheckMembers(std::vector<MemberId> members, bool spare = false) {
+  raft::CheckVoterCount(members.size(), spare);
   std::ranges::sort(members);
   if (const auto twice = std::ranges::adjacent_find(members); twice != members.end()) {
     Fail(Code::kInvalidReplicaSetConfig, "{} is listed twice", *twice);
@@ -162,7 +162,7 @@ class ReachMembership {
 
  private:
   void Begin(const raft::Status& status) {
-    CheckMembers(wanted_, status.config.set_version);
+    CheckMembers(wanted_, /*spare=*/true);
     if (version_ <= status.config.version) {
       Fail(Code::kNewReplicaSetConfigurationIncompatible, "the version must be greater than {}",
            status.config.version);

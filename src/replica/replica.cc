@@ -81,7 +81,7 @@ std::optional<Error> Replica::RefusalToGrow() const {
                "data, or add space");
 }
 
-int Replica::set_version() const { return driver_->set_version_; }
+int Replica::set_version() const { return std::max<int>(driver_->set_version_, kSetVersion6); }
 
 void Replica::AwaitCommitted(Term term, Position position, Done done) {
   driver_->waits_.AwaitCommitted(term, position, std::move(done));

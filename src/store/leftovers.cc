@@ -102,23 +102,6 @@ const Leftovers& LeftoversOf(const Snapshot& snapshot) {
   return Batch::SchemaOf(snapshot).leftovers;
 }
 
-Position CheckpointWithoutLeftovers(Store& store, const std::filesystem::path& directory) {
-  LeftoverRemover remover;
-  uint64_t changes = 0;
-  for (bool more = true; more;) {
-    store.Run([&](Step& step) {
-      more = remover.RemoveSome(step);
-      changes = LeftoversChanges(step.before());
-    });
-  }
-  const Position position = store.Checkpoint(directory);
-  if (LeftoversChanges(*store.Current()) == changes) return position;
-  std::error_code ignored;  // A start removes it too.
-  std::filesystem::remove_all(directory, ignored);
-  Fail(Code::kConflictingOperationInProgress,
-       "a very large document was deleted during the checkpoint: try again");
-}
-
 uint64_t LeftoversChanges(const Snapshot& snapshot) {
   return Batch::SchemaOf(snapshot).leftovers_changes;
 }

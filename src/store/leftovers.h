@@ -62,10 +62,6 @@ const Leftovers& LeftoversOf(const Snapshot& snapshot);
 // How many steps have changed them since the store was opened.
 uint64_t LeftoversChanges(const Snapshot& snapshot);
 
-// Store::Checkpoint for a member of a release before 0.4.0, which would take leftovers for entries.
-// Removes them first. Throws, and leaves no directory, if another document is left over meanwhile.
-Position CheckpointWithoutLeftovers(Store& store, const std::filesystem::path& directory);
-
 // Its progress is not stored: after a restart it begins the document again.
 class LeftoverRemover {
  public:

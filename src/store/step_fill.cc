@@ -40,8 +40,6 @@ bool Step::Fill(const catalog::Collection& definition, const Copy& copy,
     for (Cursor cursor = collection->ScanDocuments(); cursor.Valid(); cursor.Next()) {
       key.Assign(copy, cursor.document());
       if (!function.Generate(cursor.document(), key, entries, kMaxFilledBytes)) return false;
-      // A job must see such a document: see job::RecordKind::kRepeats.
-      if (index != nullptr && entries.fits_only_as_distinct()) return false;
       multikey |= entries.multikey();
       for (const Entry& entry : entries) {
         bytes += entry.key.size() + entry.value.size();

@@ -1,7 +1,6 @@
 #include "write/pinner.h"
 
 #include "base/logging.h"
-#include "base/set_version.h"
 #include "effect/entry.h"
 #include "write/services.h"
 
@@ -23,9 +22,6 @@ Pinner::Pinner(Services& services) : services_(services) {
 }
 
 void Pinner::Request() {
-  if (!services_.replica.AllMembersRead(kSetVersion4)) {
-    Fail(Code::kIllegalOperation, "snapshot reads need every member to run release 0.4.0 or later");
-  }
   const auto ask = [this] { services_.replica.SendToLeader(std::string(effect::kPinRequest)); };
   if (FirstRecent() != kMaxPosition) return ask();
   services_.replica.LeaderRead(

@@ -175,10 +175,7 @@ std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Request& 
 
 void Remember(Draft& draft, const Request& request, Digest digest, size_t first,
               std::span<const StatementResult> results) {
-  std::optional<uint32_t> checksum;
-  if (draft.basis().set_version >= kSetVersion6)
-    checksum = ChecksumOf(request, digest, first, results.size());
-  Stage(draft, *request.retry, first, checksum, results);
+  Stage(draft, *request.retry, first, ChecksumOf(request, digest, first, results.size()), results);
 }
 
 // Such a record committed before the caller's user was made, so the snapshot has it.

@@ -5,7 +5,6 @@
 #include <tuple>
 
 #include "base/metrics.h"
-#include "base/set_version.h"
 #include "write/resumable.h"
 #include "write/sessions.h"
 #include "write/transaction.h"
@@ -128,9 +127,6 @@ class Transactions::Guard {
 void Transactions::Begin(const Retry& id, Operation& operation, std::function<void(Outcome)> done) {
   const Term term = services_.replica.WritableTerm();
   if (term == 0) throw NotPrimaryError();
-  if (!services_.replica.AllMembersRead(kSetVersion4)) {
-    Fail(Code::kIllegalOperation, "transactions need every member to run release 0.4.0 or later");
-  }
   const auto task = std::make_shared<Task>(*this, &Transactions::RunBegin, Request{.retry = id},
                                            operation, std::move(done));
   {

@@ -18,11 +18,11 @@ constexpr size_t kValuesPerVerdictStep = 4;
 Jobs::Jobs(Process& process)
     : process_(process),
       speed_percent_(process.world().random.OneOf({20, 70, 100, 100})),
-      condition_(process.member().number() == 1 && process.world().random.Percent(30)
-                     ? process.world().random.OneOf({Condition::kHung, Condition::kFull})
-                     : process.world().random.OneOf({Condition::kRoomy, Condition::kRoomy,
-                                                     Condition::kShortOfSpace,
-                                                     Condition::kEarlierRelease})),
+      condition_(
+          process.member().number() == 1 && process.world().random.Percent(30)
+              ? process.world().random.OneOf({Condition::kHung, Condition::kFull})
+              : process.world().random.OneOf({Condition::kRoomy, Condition::kRoomy,
+                                              Condition::kShortOfSpace, Condition::kShortOfSpace})),
       pauses_(process.world().random.Percent(30)) {
   for (const auto& [id, index] : process.store().indexes) {
     if (index.underway()) process.world().coverage.Count(Outcome::kBuildResumed);
@@ -78,9 +78,7 @@ void Jobs::Migrate(size_t collection) {
   LocalFormat& format = process_.store().formats[collection];
   if (format.copied == kDocuments) {
     if (turns.to_switch) format = {.version = definition.format.version};
-  } else if (condition_ == Condition::kEarlierRelease
-                 ? turns.to_switch
-                 : turns.copy || condition_ != Condition::kShortOfSpace) {
+  } else if (turns.copy || condition_ != Condition::kShortOfSpace) {
     ++format.copied;
   }
 }
@@ -95,7 +93,6 @@ void Jobs::Describe(const catalog::Job& job, coordinator::Progress& progress) co
                      std::ranges::any_of(store.indexes, [&](const auto& item) {
                        return item.second.collection == collection && !item.second.complete();
                      });
-  if (condition_ == Condition::kEarlierRelease) return;
   progress.work = copied;
   progress.need = condition_ == Condition::kShortOfSpace ? Need::kCopyTurn : Need::kNothing;
   if (copied == kDocuments) progress.need = Need::kSwitchTurn;

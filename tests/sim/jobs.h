@@ -26,7 +26,7 @@ class Jobs {
  private:
   // How this boot migrates. A hung member answers heartbeats and reports, and a full one says that
   // it is full. Neither migrates while the job runs, so the set converges only by going on without.
-  enum class Condition { kRoomy, kShortOfSpace, kEarlierRelease, kHung, kFull };
+  enum class Condition { kRoomy, kShortOfSpace, kHung, kFull };
 
   int64_t NowMs() const;
   bool Hindered() const;

@@ -25,7 +25,7 @@ constexpr std::array kBestFirst = {Completeness::kEverything, Completeness::kInd
                                    Completeness::kUniqueIndexes, Completeness::kAnything};
 
 // Those that would leave the least work of jobs come first, and otherwise the order stays. One that
-// cannot say, as before release 0.5, comes last.
+// does not answer comes last.
 std::vector<MemberId> FurthestFirst(const Handshake& handshake, std::vector<MemberId> donors) {
   std::map<MemberId, std::future<JobsLeft>> asked;
   for (const MemberId& donor : donors) {

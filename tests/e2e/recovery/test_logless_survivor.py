@@ -127,6 +127,7 @@ def test_a_force_that_loses_nothing_is_accepted_after_a_kill(make_set):
     members.new_client(w=3).shop.notes.insert_one({"_id": "flushed"})
     underway("backup", members.root / "flush", "--from", logless.address, "--uri", members.uri)
     logless.kill()
+    (logless.dir / "store" / "TERM").unlink(missing_ok=True)  # No note beside it may be needed.
     wait_until(lambda: members.client.shop.notes.replace_one({"_id": "later"}, {}, upsert=True))
     members.kill_all()
     shutil.rmtree(full.dir / "store")  # As after a crash, it has applied less than its log holds.

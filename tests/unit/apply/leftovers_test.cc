@@ -67,24 +67,7 @@ TEST_P(LeftoversTest, AreHiddenUntilRemovedAndThroughARestart) {
   EXPECT_EQ(CountEntries(*db_->Current()), 3);
 }
 
-TEST_P(LeftoversTest, StayOutOfACopyForAReleaseThatDoesNotKnowThem) {
-  const test::TempDir other;
-  store::CheckpointWithoutLeftovers(db_->store(), other.path() / "copy");
-  test::AppliedStore receiver(other.path() / "store");
-  receiver.store().Install(other.path() / "copy");
-  EXPECT_THAT(store::LeftoversOf(*receiver.Current()), IsEmpty());
-  EXPECT_EQ(CountEntries(*receiver.Current()), 3);
-}
-
-TEST_P(LeftoversTest, DoNotTakeTheEntriesOfALaterDocumentWithTheSameId) {
-  db_->Put(kNs, {Tagged(kLongId, 5)});
-  EXPECT_THAT(store::LeftoversOf(*db_->Current()), IsEmpty());
-  EXPECT_EQ(CountEntries(*db_->Current()), 8);
-  EXPECT_THAT(db_->Errors(kNs), IsEmpty());
-}
-
 TEST_P(LeftoversTest, DoNotHoldUpALaterDocumentWithTheSameId) {
-  db_->applier().FollowSetVersion([] { return kSetVersion5; });
   for (const int tags : {5, 8000, 2}) {
     db_->Put(kNs, {Tagged(kLongId, tags)});
     const auto snapshot = db_->Current();
@@ -107,6 +90,7 @@ TEST_P(LeftoversTest, DoNotHoldUpALaterDocumentWithTheSameId) {
 TEST_P(LeftoversTest, AreAlsoLeftByADeleteInPieces) {
   const bson::Document oversized = Tagged(kLongId, 9000);
   const bson::Document id = bson::Builder().Add("_id", kLongId).Finish();
+  AwaitRemoval();
   db_->Put(kNs, {oversized});
   const catalog::CollectionId collection = db_->Current()->Find(kNs)->definition().id;
   const effect::Write removal{effect::Kind::kDelete, id,

@@ -343,61 +343,50 @@ TEST_F(CoordinatorTest, MembersThatHangTakeTurnsAtCopying) {
   EXPECT_EQ(offered, reachable_);
 }
 
-TEST_F(CoordinatorTest, MembersOfTheEarlierReleaseMigrateAMinorityAtATimeAndTheLeaderLast) {
-  Migrate(Need::kWholeTurn);
-  Settle();
-  EXPECT_EQ(job().slots, (Members{"b", "c"}));
-  Complete({"b", "c", "d"});
-  EXPECT_EQ(job().slots, Members{"e"});
-  Complete({"e"});
-  EXPECT_EQ(job().slots, Members{"a"});
-  Complete({"a"});
-  EXPECT_EQ(job().state, JobState::kCommitted);
-}
-
 TEST_F(CoordinatorTest, ATurnPassesOnFromASilentOrStalledMember) {
-  Migrate(Need::kWholeTurn);
+  Migrate(Need::kCopyTurn);
   Settle();
   reachable_.erase("b");
   progress_["c"].stalled = true;
   Settle(Migrations::kTurnLifeMs);
-  EXPECT_EQ(job().slots, (Members{"d", "e"}));
+  EXPECT_EQ(job().copiers, (Members{"d", "e"}));
 }
 
 TEST_F(CoordinatorTest, AMemberKeepsItsTurnThroughARestart) {
-  Migrate(Need::kWholeTurn);
+  Migrate(Need::kCopyTurn);
   Settle();
   reachable_.erase("b");
-  Settle(Migrations::kTurnLifeMs - 1);
-  EXPECT_EQ(job().slots, (Members{"b", "c"}));
+  Pass(Migrations::kTurnLifeMs - 1000, reachable_);
+  Settle(999);
+  EXPECT_EQ(job().copiers, (Members{"b", "c"}));
   reachable_.insert("b");
-  Settle(Migrations::kTurnLifeMs);
-  EXPECT_EQ(job().slots, (Members{"b", "c"}));
+  Pass(Migrations::kTurnLifeMs, reachable_);
+  EXPECT_EQ(job().copiers, (Members{"b", "c"}));
 }
 
 TEST_F(CoordinatorTest, AReturningMemberTakesTheTurnOfOneThatIsFarBehindIt) {
-  Migrate(Need::kWholeTurn);
+  Migrate(Need::kCopyTurn);
   Settle();
   progress_["b"].percent = 68;
   progress_["c"].percent = 70;
   reachable_.erase("b");
-  Settle(Migrations::kTurnLifeMs);
-  EXPECT_EQ(job().slots, (Members{"c", "d"}));
+  Pass(Migrations::kTurnLifeMs, reachable_);
+  EXPECT_EQ(job().copiers, (Members{"c", "d"}));
   progress_["d"].percent = 66;
   reachable_.insert("b");
   Settle();
-  EXPECT_EQ(job().slots, (Members{"c", "d"}));
+  EXPECT_EQ(job().copiers, (Members{"c", "d"}));
   progress_["d"].percent = 3;
   Settle();
-  EXPECT_EQ(job().slots, (Members{"b", "c"}));
+  EXPECT_EQ(job().copiers, (Members{"b", "c"}));
 }
 
 TEST_F(CoordinatorTest, CopiesThatAreBegunComeFirstEvenTheLeaders) {
-  Migrate(Need::kWholeTurn);
+  Migrate(Need::kCopyTurn);
   progress_["a"].percent = 1;
   progress_["e"].percent = 1;
   Settle();
-  EXPECT_EQ(job().slots, (Members{"a", "e"}));
+  EXPECT_EQ(job().copiers, (Members{"a", "e"}));
 }
 
 }  // namespace

@@ -101,15 +101,5 @@ TEST_F(OldKeysTest, AMigrationStartsAgain) {
   ExpectExact(1);
 }
 
-TEST_F(OldKeysTest, ABuildRemembersSuchADocumentForAsLongAsItRuns) {
-  Finish();
-  Reopen();
-  const std::optional<Error> objection = FindRepeats(*db_->Current(), job_);
-  EXPECT_THAT(objection.value_or(Error(Code::kBadValue, "none")).what(), HasSubstr("_id -100"));
-  Commit(job_);
-  Finish();
-  ExpectExact(1);
-}
-
 }  // namespace
 }  // namespace underway::job

@@ -409,17 +409,10 @@ TEST(Health, AMemberAppliesAheadOfItsOwnSyncByABoundedAmount) {
 
 TEST(SetVersion, RisesOnlyOnceEveryMemberReadsItAndThenStays) {
   Cluster set;
-  set['c'].set_version = 1;
+  set['c'].set_version = kSetVersion6;
   set.Found("abc");
-  bool extended = false;
-  set.fate = [&](const Packet& packet) {
-    const auto* heartbeat = std::get_if<Heartbeat>(&packet.message.body);
-    extended |= heartbeat != nullptr && heartbeat->apply;
-    return Fate::kDeliver;
-  };
   set.Tick(10);
-  EXPECT_EQ(set.node('b').log().config().set_version, kOldestSetVersion);
-  EXPECT_FALSE(extended);
+  EXPECT_EQ(set.node('b').log().config().set_version, kSetVersion6);
 
   set['c'].set_version = kNewestSetVersion;
   set.RestartUnderMark('c');
@@ -428,7 +421,23 @@ TEST(SetVersion, RisesOnlyOnceEveryMemberReadsItAndThenStays) {
   set.RestartUnderMark('b');
   EXPECT_EQ(set.node('b').log().config().set_version, kNewestSetVersion);
   EXPECT_EQ(set.node('b').log().config().version, 1);
-  EXPECT_TRUE(extended);
+}
+
+TEST(SetVersion, OfOldDirectoriesRisesToTheFloorWhileAMemberIsDown) {
+  Cluster set;
+  for (const char name : {'a', 'b', 'c'}) set[name].set_version = kOldestSetVersion;
+  set.Found("abc");
+  set.Tick(10);
+  ASSERT_EQ(set.node('b').log().config().set_version, kOldestSetVersion);
+  set.Stop("abc");
+  for (const char name : {'a', 'b', 'c'}) set[name].set_version = kNewestSetVersion;
+  for (const char name : {'a', 'b'}) set.RestartUnderMark(name);
+  set.Tick(Cluster::kPatienceTicks);
+  EXPECT_EQ(set.node('b').log().config().set_version, kSetVersion6);
+  set.RestartUnderMark('c');
+  set.Tick(Cluster::kPatienceTicks);
+  EXPECT_TRUE(set.node('c').readable());
+  EXPECT_EQ(set.node('c').log().config().set_version, kNewestSetVersion);
 }
 
 TEST(Health, AFollowerWithAFullLogTakesEntriesOnlyWhileTheSetNeedsIt) {

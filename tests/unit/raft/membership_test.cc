@@ -26,13 +26,6 @@ std::vector<MemberId> Voters(Cluster& set, char name) {
   return set.node(name).log().config().Voters();
 }
 
-TEST(Membership, ASetWithAnOlderReleaseTakesNoEighthMember) {
-  Cluster set;
-  set['g'].set_version = kSetVersion5;
-  set.Found("abcdefg");
-  EXPECT_THAT(Change(set, 'a', Kind::kAddVoter, 'h'), HasSubstr("1 to 7"));
-}
-
 TEST(Membership, AJoinerGetsItsVoteOnceItHasTheUniqueIndexes) {
   Cluster set;
   set.Found("abc");

@@ -126,7 +126,7 @@ TEST(Boots, OfAFounderAreNotRevivedByALateMessage) {
 
 TEST(Boots, FromBeforeAnUpgradeAreOutdatedByIt) {
   Cluster set;
-  for (const char name : {'a', 'b', 'c'}) set[name].set_version = kSetVersion5;
+  for (const char name : {'a', 'b', 'c'}) set[name].set_version = kOldestSetVersion;
   set.Found("abc");
   set.Tick(10);
   const uint64_t first_nonce = set['b'].nonce;

@@ -144,18 +144,5 @@ TEST(StatementTurnsTest, APlainStatementWaitsOnlyForEarlierTurns) {
   EXPECT_FALSE(turns.IsBehind(later, 7));
 }
 
-class OldSetTest : public LoneWriterTest {
- protected:
-  OldSetTest() : LoneWriterTest(effect::kPiecesVersion) {}
-};
-
-TEST_F(OldSetTest, NoJobStartsWhileSomeMemberCouldNotFinishIt) {
-  InsertRange(0, kAtomicDocuments + 1);
-  const StatementResult result = Change("{}", "{'$inc': {'n': 1}}", /*may_run_as_job=*/true);
-  ASSERT_TRUE(result.error);
-  EXPECT_NE(std::string_view(result.error->what()).find("upgrade"), std::string_view::npos);
-  EXPECT_EQ(Count("{'n': 1}"), 0);
-}
-
 }  // namespace
 }  // namespace underway::write
