@@ -27,5 +27,5 @@ and after a force or a restore, and its oracle follows a digest of the applied e
 new rule for KB456, which refused a force that named an empty member.
 
 **What stays.** `LOGGED` tells a lost log from a new member when the store is empty too. `BEHIND` outlives the crash mark. `ORIGIN` and `install/ID` name backups,
-including those of releases without history ids. `RestoredStore`, `Namesakes` and `LostWrites` still filter messages outside the simulator. Consensus still
-matches logs by term and position, so two forces that reach the same epoch from the same disks are told apart only at a start and in a force.
+including those of releases without history ids. `RestoredStore`, `Namesakes` and `LostWrites` still filter messages outside the simulator.
+At first consensus went on matching logs by term and position alone, which was [KB746](../bugs/kb746-undone-history-matched-by-term.md).

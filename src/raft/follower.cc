@@ -12,10 +12,25 @@ bool Follower::DeclinesEntries() const {
          node_.now - set_moved_at_ < 2 * kRetryTicks;
 }
 
+// Terms repeat if a set is forced twice from the same state, or goes back to old disks.
+Follower::Match Follower::Compare(LogPoint point, std::optional<uint64_t> history_id) {
+  const std::optional<Term> term = node_.index().TermAt(point.position);
+  if (term != point.term) {
+    diverged_ |= term.value_or(Term()) != 0 && point.position <= node_.commit;
+    return Match::kDiffers;
+  }
+  const uint64_t own_id = node_.index().HistoryAt(point.position).id;
+  diverged_ |= point.term != 0 && history_id.value_or(own_id) != own_id;
+  if (diverged_) return Match::kDiffers;
+  return point.term == 0 || own_id == 0 || history_id ? Match::kSame : Match::kUnknown;
+}
+
 void Follower::On(Append& append) {
   if (node_.installing || DeclinesEntries()) return;
   const Position end = append.previous.position + append.entries.size();
-  if (!node_.index().Has(append.previous) || !Accept(append.entries)) return Refuse(append);
+  const Match match = Compare(append.previous, append.history_id);
+  if (match == Match::kUnknown) return;  // The leader says, once it has this member's profile.
+  if (match == Match::kDiffers || !Accept(append.entries)) return Refuse(append);
   matched_ = std::max(matched_, end);
   stream_ = append.stream;
   owes_reply_ |= append.probe;
@@ -24,14 +39,21 @@ void Follower::On(Append& append) {
 
 bool Follower::Accept(std::vector<Entry>& entries) {
   auto entry = std::ranges::find_if_not(entries, [&](const Entry& candidate) {
-    return node_.index().Has({candidate.term, candidate.position});
+    const LogIndex& log = node_.index();
+    return candidate.position <= log.last().position &&
+           Compare({candidate.term, candidate.position},
+                   HistoryOf(candidate, log.HistoryAt(candidate.position - 1)).id) == Match::kSame;
   });
-  if (entry != entries.end() && entry->position <= node_.commit) return false;
+  if (diverged_) return false;
   for (; entry != entries.end(); ++entry) node_.log.Add(std::move(*entry));
   return true;
 }
 
 void Follower::Refuse(const Append& append) {
+  if (diverged_) {
+    const LogPoint nowhere{.term = 0, .position = append.previous.position + 1};
+    return node_.Send(leader_, AppendRefusal{append.stream, nowhere, nowhere});
+  }
   const LogPoint committed = node_.commit_point();
   const LogPoint hint = node_.index().LastPossibleMatch(append.previous).value_or(committed);
   node_.Send(leader_, AppendRefusal{append.stream, hint, committed});
@@ -40,7 +62,7 @@ void Follower::Refuse(const Append& append) {
 void Follower::On(const Heartbeat& heartbeat) {
   // A heartbeat may overtake the appends that it speaks of, so it counts only as far as this log
   // is known to agree.
-  if (!node_.installing && node_.index().Has(heartbeat.commit)) {
+  if (!node_.installing && Compare(heartbeat.commit, heartbeat.history_id) == Match::kSame) {
     matched_ = std::max(matched_, heartbeat.commit.position);
   }
   LearnCommit(heartbeat.commit.position);
@@ -76,7 +98,8 @@ void Follower::On(SnapshotOrder& order) {
   const bool needed = order.diverged
                           ? node_.index().Has(*order.diverged)
                           : node_.commit < order.base.position && !node_.index().Has(order.base);
-  if (!needed || node_.installing) return;
+  if (!(needed || diverged_) || node_.installing) return;
+  diverged_ |= order.diverged && order.diverged->term != 0;
   node_.installing = true;
   node_.copies_for_indexes = order.for_indexes.value_or(false);
   node_.copy_called_off = false;

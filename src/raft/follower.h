@@ -24,13 +24,23 @@ class Follower {
   void On(const Heartbeat& heartbeat);
   void On(SnapshotOrder& order);
   // The log has been replaced by a snapshot.
-  void Restart() { matched_ = acknowledged_ = 0; }
+  void Restart() {
+    diverged_ = false;
+    matched_ = acknowledged_ = 0;
+  }
   void OnNonceRenewed() { verify_position_ = 0; }
   void Flush();
 
+  // Its log is of another history than the leader's, so it takes no entries until it has a copy.
+  bool diverged() const { return diverged_; }
+
  private:
+  enum class Match : uint8_t { kSame, kDiffers, kUnknown };
+
+  // Compares an entry of the leader's with this log's, and notes if they have diverged.
+  Match Compare(LogPoint point, std::optional<uint64_t> history_id);
   bool DeclinesEntries() const;
-  // False if that would replace a committed entry.
+  // False if they show that this log has diverged.
   bool Accept(std::vector<Entry>& entries);
   void Refuse(const Append& append);
   void LearnCommit(Position position);
@@ -53,6 +63,7 @@ class Follower {
   Position awaited_ = 0;
   Position reported_applied_ = 0;
   uint64_t stream_ = 0;
+  bool diverged_ = false;
   bool owes_reply_ = false;
 };
 

@@ -75,6 +75,9 @@ class Encoder {
       if constexpr (std::same_as<T, Heartbeat>) {
         if (value.apply) Put(*value.apply);
       }
+      if constexpr (std::same_as<T, Append> || std::same_as<T, Heartbeat>) {
+        if (value.history_id) PutFixed(out_, *value.history_id);
+      }
       if constexpr (std::same_as<T, VoteRequest>) {
         if (value.sponsor) Put(value.sponsor);
       }
@@ -147,6 +150,9 @@ class Decoder {
       if constexpr (std::same_as<T, Append>) GetEntries(value);
       if constexpr (std::same_as<T, Heartbeat>) {
         if (!in_.done()) Get(value.apply.emplace());
+      }
+      if constexpr (std::same_as<T, Append> || std::same_as<T, Heartbeat>) {
+        if (!in_.done()) value.history_id = in_.Fixed<uint64_t>();
       }
       if constexpr (std::same_as<T, VoteRequest>) {
         if (!in_.done()) Get(value.sponsor);

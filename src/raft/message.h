@@ -54,6 +54,7 @@ struct Append {
   LogPoint previous;
   Position commit = 0;
   std::vector<Entry> entries;
+  std::optional<uint64_t> history_id;  // Of `previous`. From set version 7 on.
 };
 
 struct AppendReply {
@@ -65,7 +66,7 @@ struct AppendReply {
 struct AppendRefusal {
   uint64_t stream = 0;
   LogPoint hint;       // The logs cannot agree past this.
-  LogPoint committed;  // The sender cannot rewind past this.
+  LogPoint committed;  // The sender cannot rewind past this. Of term 0 if it has diverged.
 };
 
 // Part of a heartbeat. Release 0.5.2 leaves it out until a new set has raised its version.
@@ -84,6 +85,7 @@ struct Heartbeat {
   uint64_t verify_nonce = 0;
   bool wants_profile = false;
   std::optional<ApplyProgress> apply;
+  std::optional<uint64_t> history_id;  // Of `commit`. From set version 7 on, and only with `apply`.
 };
 
 // In place of `equipped_at`: the sender lacks a unique index, and has not caught up. No index takes

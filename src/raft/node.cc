@@ -106,6 +106,7 @@ class Node::Machine {
 
   void Flush() {
     if (state.verified && state.index().NamesOtherBoot(state.self(), state.nonce)) RenewNonce();
+    if (state.verified && follower && follower->diverged()) RenewNonce();
     if (!leader) FlushElection();
     FlushReads();
     if (leader) leader->Flush();
@@ -424,6 +425,7 @@ bool Node::accepts_proposals() const {
 Position Node::term_start() const { return machine_->leader ? machine_->leader->term_start() : 0; }
 uint64_t Node::nonce() const { return machine_->state.nonce; }
 bool Node::verified() const { return machine_->state.verified; }
+bool Node::diverged() const { return machine_->follower && machine_->follower->diverged(); }
 bool Node::readable() const { return machine_->readable(); }
 Health Node::health() const { return machine_->health(); }
 Position Node::commit() const { return machine_->state.commit; }

@@ -107,6 +107,7 @@ class Node {
   bool verified() const;
   // Verified, caught up with a leader since it started, and not left behind by a forced set.
   bool readable() const;
+  bool diverged() const;  // See Follower::diverged.
   Health health() const;
   Position commit() const;
   Position durable_commit() const;  // Committed, and synced in this log.

@@ -12,6 +12,7 @@ constexpr std::chrono::seconds kRetryInterval{5};
 // Their endings are no epoch's, so they stay in `damaged` once the member has caught up.
 constexpr std::string_view kRestoredName = "left-out.restored";
 constexpr std::string_view kWithoutLogName = "left-out.no-log";
+constexpr std::string_view kOtherHistoryName = "left-out.other-history";
 
 // What `message` would cost this log, for an operator. Empty if nothing.
 std::string Loss(const raft::LogIndex& log, const raft::Message& message) {
@@ -39,22 +40,33 @@ bool LostWrites::Admits(const raft::Message& message) {
   const uint64_t epoch = raft::EpochOf(message.sender.term);
   const bool overwrites = std::holds_alternative<raft::Append>(message.body) ||
                           std::holds_alternative<raft::SnapshotOrder>(message.body);
-  if (epoch <= settled_epoch_ || !overwrites) return true;
+  const bool diverged = OrdersOtherHistory(message);
+  if (!diverged && (epoch <= settled_epoch_ || !overwrites)) return true;
   if (saving_) return false;
   const raft::LogIndex log = resources_.node.Use([](raft::Node& node) { return node.log(); });
   const Term last_term = log.last().term;
   if (last_term == 0 || message.sender.set_id != log.config().set_id) return true;
-  if (raft::EpochOf(last_term) >= epoch) {
+  if (!diverged && raft::EpochOf(last_term) >= epoch) {
     settled_epoch_ = epoch;
     return true;
   }
   const std::string loss = Loss(log, message);
   if (loss.empty()) return true;
   saving_ = true;
-  if (!resources_.threads.Spawn("lost-writes", [=, this] { Save(last_term, epoch, loss); })) {
+  if (!resources_.threads.Spawn("lost-writes",
+                                [=, this, last = log.last()] { Save(last, epoch, loss); })) {
     saving_ = false;
   }
   return false;
+}
+
+// It may be in the same epoch, if the set has been forced twice or has gone back to old disks.
+bool LostWrites::OrdersOtherHistory(const raft::Message& message) {
+  const auto* order = std::get_if<raft::SnapshotOrder>(&message.body);
+  return order != nullptr && resources_.node.Use([&](raft::Node& node) {
+    return node.log().last().position != saved_through_.load() && !node.status().installing &&
+           (node.diverged() || (order->diverged && node.log().Has(*order->diverged)));
+  });
 }
 
 bool LostWrites::AdmitsWithoutLog(const raft::Message& message) {
@@ -121,15 +133,20 @@ bool LostWrites::SaveRestored() {
   return false;
 }
 
-void LostWrites::Save(Term last_term, uint64_t epoch, const std::string& loss) {
+void LostWrites::Save(raft::LogPoint last, uint64_t epoch, const std::string& loss) {
   try {
     resources_.writer.Change([](auto&) {});  // Waits for the log's last write.
-    checkpoints_.SetAside(kLeftOutName, last_term);
+    if (raft::EpochOf(last.term) < epoch) {
+      checkpoints_.SetAside(kLeftOutName, last.term);
+    } else {
+      checkpoints_.SetAside(kOtherHistoryName, 0);
+    }
     LogError(
         "the set was forced without this member, and {}, which may hold acknowledged writes. Its "
         "data is saved in {}/{}*: read it through `underway restore`, and then remove it",
         loss, resources_.directory.damaged.string(), kLeftOutName);
     settled_epoch_ = epoch;
+    saved_through_ = last.position;
   } catch (const std::exception& error) {
     LogError(
         "the set was forced without this member, and {}. It joins once it has saved its data, or "

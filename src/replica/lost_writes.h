@@ -22,14 +22,16 @@ class LostWrites {
   bool SaveRestored();
 
  private:
+  bool OrdersOtherHistory(const raft::Message& message);
   bool AdmitsWithoutLog(const raft::Message& message);
   void SaveWithoutLog();
-  void Save(Term last_term, uint64_t epoch, const std::string& loss);
+  void Save(raft::LogPoint last, uint64_t epoch, const std::string& loss);
 
   Resources& resources_;
   Checkpoints& checkpoints_;
   const History store_history_;              // At start.
   std::atomic<uint64_t> settled_epoch_ = 0;  // No leader up to this one makes it lose anything.
+  std::atomic<Position> saved_through_;      // Where the log ended when it was last saved.
   std::atomic<bool> saving_ = false;
   std::atomic<bool> saved_restored_ = false;
   std::atomic<bool> saved_without_log_ = false;

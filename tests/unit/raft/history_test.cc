@@ -72,5 +72,45 @@ TEST(HistoryId, ItWaitsForSetVersion7AndThenBeginsWithinTheTerm) {
   EXPECT_EQ(log.TermAt(before), log.TermAt(after));
 }
 
+// Whether the undone history is shorter or longer, and whether or not its member has applied it.
+TEST(HistoryId, AMemberOfAnUndoneHistoryWithTheSameTermsMatchesNothingAndCopies) {
+  for (const int undone_writes : {2, 40}) {
+    for (const bool applied : {false, true}) {
+      SCOPED_TRACE(testing::Message() << undone_writes << " writes, applied " << applied);
+      Cluster set;
+      set.Found("abc");
+      set.Tick(10);
+      set.Write('a', "first");
+      set.Stop("abc");
+      const auto force_alone = [&](char name, int writes) {
+        set.RestartUnderMark(name);
+        set.node(name).Force({MemberId(1, name)});
+        set.Tick(10);
+        for (int i = 0; i < writes; ++i) set.Write(name, std::string(1, name));
+      };
+      force_alone('a', undone_writes);
+      if (applied) set.Compact('a');
+      const Term undone_term = set.node('a').term();
+      set.Stop("a");
+      force_alone('b', 5);
+      ASSERT_EQ(set.node('b').term(), undone_term);
+
+      set.RestartUnderMark('a');
+      set.node('b').ChangeMembership({MembershipChange::Kind::kAddVoter, "a"});
+      for (int tick = 0; tick < 20; ++tick) {  // If a ticked, it would lead its old set of one.
+        set.node('b').Tick(set.wall_seconds);
+        set.Settle();
+      }
+      ASSERT_TRUE(set['a'].snapshot);
+      EXPECT_EQ(set.node('b').status().members.back().match, Position());
+      EXPECT_FALSE(set.node('a').readable());
+      set.Install('a', 'b');
+      set.Tick(20);
+      EXPECT_TRUE(set.node('a').readable());
+      EXPECT_EQ(set.Data('a'), "firstbbbbb");
+    }
+  }
+}
+
 }  // namespace
 }  // namespace underway::raft

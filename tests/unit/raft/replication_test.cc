@@ -79,7 +79,11 @@ TEST(Replication, AnUnreadableConfigurationLeavesTheLogAsItWas) {
     const LogPoint last = set.node('e').log().last();
     const LogPoint previous{last.term, replaces ? position - 1 : position};
     const Entry entry{previous.position + 1, last.term.Next(), EntryKind::kConfig, Payload("?")};
-    const Message message{{.term = entry.term}, Append{.previous = previous, .entries = {entry}}};
+    const Message message{
+        {.term = entry.term},
+        Append{.previous = previous,
+               .entries = {entry},
+               .history_id = set.node('e').log().HistoryAt(previous.position).id}};
     EXPECT_THROW(set.node('e').Step("b", message), Error);
     EXPECT_EQ(set.node('e').log().last(), last);
     EXPECT_EQ(set.node('e').status().durable, position);
