@@ -74,7 +74,7 @@ expr::Number Granularity::Nearest(bson::Value value, int side) const {
   const double estimate = decade_.empty()
                               ? std::log2(number)
                               : std::log10(number) * static_cast<double>(decade_.size());
-  int place = static_cast<int>(estimate) - 2 * side;
+  int place = static_cast<int>(estimate) - 3 * side;
   while (side > 0 ? At(place) <= number : At(place) >= number) place += side;
   const double nearest = At(place);
   if (value.is(bson::Type::kDecimal) && std::isfinite(nearest)) {

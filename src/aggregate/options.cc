@@ -86,7 +86,7 @@ expr::Number Advance(const expr::Number& coordinate, const expr::Number& amount,
   if (!unit) return coordinate + amount;
   const std::optional<int64_t> date =
       expr::Zone().Add(coordinate.AsInteger(), *unit, amount.AsInteger());
-  if (!date) Fail(Code{5166406}, "a date in the range would overflow");
+  if (!date || !amount.IsInteger()) Fail(Code{5166406}, "a date in the range would overflow");
   return *date;
 }
 
