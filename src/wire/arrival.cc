@@ -20,6 +20,7 @@ namespace {
 constexpr unsigned kReadsPerSample = 16;  // Each costs a system call.
 constexpr std::chrono::milliseconds kStandingWait{100};
 constexpr std::chrono::milliseconds kLongestWait{250};
+constexpr std::chrono::minutes kLongestCredibleWait{10};
 constexpr unsigned kServeOneIn = 4;
 
 std::optional<Clock::duration> Waited(int fd) {
@@ -37,7 +38,8 @@ std::optional<Clock::duration> Waited(int fd) {
   std::memcpy(&stamp, CMSG_DATA(header), sizeof stamp);
   const auto waited = std::chrono::system_clock::now().time_since_epoch() -
                       std::chrono::seconds(stamp.tv_sec) - std::chrono::nanoseconds(stamp.tv_nsec);
-  return waited.count() >= 0 ? std::optional(waited) : std::nullopt;  // The clock was set back.
+  const bool clock_was_set = waited.count() < 0 || waited > kLongestCredibleWait;
+  return clock_was_set ? std::nullopt : std::optional(waited);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@ import time
 import pytest
 from harness import wait_until
 from job_tools import make_leader
+from raw_wire import Raw
 from replica_tools import preload, reconfigure
 
 DAY = 86400
@@ -71,6 +72,15 @@ def test_a_slow_leader_writes_true_dates_while_a_member_is_down(make_set):
     drafts.update_one({}, {"$currentDate": {"saved": True}}, upsert=True)
     saved = drafts.find_one()["saved"].replace(tzinfo=datetime.UTC)
     assert abs(saved.timestamp() - time.time()) < DAY / 24
+
+
+def test_a_clock_that_is_put_ahead_is_not_taken_for_a_queue(make_set):
+    members = make_set(1, start=False)
+    shift_clock(members.members[0], DAY)
+    with Raw(members.start().leader()) as connection:
+        end = time.monotonic() + 2
+        while time.monotonic() < end:
+            assert connection.command({"find": "drafts"})["ok"]
 
 
 def test_times_rise_through_a_restart_and_a_force_with_the_clock_put_back(make_set):
