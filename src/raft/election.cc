@@ -29,6 +29,7 @@ Election::Election(NodeState& state) : node_(state) {
   if (Voters().size() > 1) {
     // A pre-vote disturbs no leader, so the first need not wait a whole timeout.
     timeout_at_ = state.now + state.RandomIn(1, 2 * kRetryTicks);
+    if (state.replays()) Withdraw();
   }
 }
 

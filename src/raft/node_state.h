@@ -23,6 +23,9 @@ inline constexpr uint64_t kRetryTicks = 4;
 // A leader asks its followers in turn, so one that defers is asked this often only if it must lead.
 inline constexpr uint32_t kHandoversToDecline = 2;
 
+// Over a tenth of a second of work.
+inline constexpr uint64_t kLongReplayEntries = 20'000;
+
 // Keeps a member that has yielded the lead from taking it back while another can lead.
 struct Backoff {
   uint32_t yields = 0;
@@ -60,8 +63,12 @@ struct NodeState {
   // It has never held an entry. Such members may found a set in whatever epoch they have heard of.
   bool is_new() const { return index().last().term == 0 && !log.state().knows_commit; }
   bool records_boots() const { return config().set_version >= kSetVersion6; }
+  // Much of the log that it started with is still to be applied, which a leader must do first.
+  bool replays() const {
+    return applied + kLongReplayEntries <= std::min(replay_end, index().last().position);
+  }
   bool defers() const {
-    return now < backoff.defer_until || read_wait_ticks >= limits().stall_ticks;
+    return now < backoff.defer_until || read_wait_ticks >= limits().stall_ticks || replays();
   }
 
   Sender AsSender() const {
@@ -100,6 +107,7 @@ struct NodeState {
   Position verified_at = 0;
   Position commit;
   Position applied;
+  Position replay_end = index().last().position;
   bool installing = false;
   bool copies_for_indexes = false;  // While installing: it could go on without the copy.
   bool copy_called_off = false;     // Likewise: it must, since the set needs it.

@@ -53,6 +53,32 @@ TEST(Election, ALeaderWhoseConnectionsCloseIsReplacedSooner) {
   EXPECT_GT(elected, kSeeds * 3 / 4);  // Votes can split.
 }
 
+void WriteLongLog(Cluster& set) {
+  for (int i = 0; i < 20'000; ++i) ASSERT_TRUE(set.node('a').Propose(Payload(std::string("x"))));
+  set.Tick(4);
+}
+
+TEST(Election, AMemberWithALongLogToReplayLetsOthersStandFirst) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Cluster set({}, seed);
+    set.Found("abc");
+    WriteLongLog(set);
+    set.RestartUnderMark('a');
+    for (const char name : {'b', 'c'}) set.node(name).OnPeerClosed("a");
+    set.Tick(uint64_t{3} * Limits().election_ticks);
+    EXPECT_NE(set.LeaderAmong("bc"), 0) << seed;
+  }
+}
+
+TEST(Election, MembersThatAllHaveALongLogToReplayElectOne) {
+  Cluster set;
+  set.Found("abc");
+  WriteLongLog(set);
+  for (const char name : {'a', 'b', 'c'}) set.RestartUnderMark(name);
+  set.Tick(uint64_t{4} * Limits().election_ticks);
+  EXPECT_NE(set.LeaderAmong("abc"), 0);
+}
+
 TEST(Election, ALeaderThatConnectsAgainStays) {
   Cluster set;
   set.Found("abcde");
