@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "cli/commands.h"
 #include "cli/page_warmer.h"
+#include "cli/sentinel.h"
 #include "cli/stop_signals.h"
 #include "command/service.h"
 #include "job/memory_pool.h"
@@ -85,6 +86,7 @@ void Complete(ServeOptions& options) {
 }
 
 void Serve(ServeOptions options) {
+  const Sentinel sentinel;
   const StopSignals stop(OnHangUp::kReloadCertificates);
   umask(S_IRWXG | S_IRWXO);
   CheckExposure(options, options.server.address);

@@ -1,0 +1,35 @@
+"""A killed member's connections close at once, since that is how the others learn of its end."""
+
+import contextlib
+import os
+import subprocess
+import time
+
+import pytest
+from raw_wire import Raw
+
+BUSY_LOOP = ["setpriv", "--pdeathsig", "KILL", "sh", "-c", "while :; do :; done"]
+
+
+@pytest.mark.timed
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs the right to leave the idle class")
+def test_threads_in_the_idle_class_do_not_keep_connections_open(make_set):
+    member = make_set(1).leader()
+    core, main = {max(os.sched_getaffinity(0))}, member.process.pid
+    with Raw(member) as connection, contextlib.ExitStack() as cleanup:
+        assert connection.command({"ping": 1})["ok"]
+        for _ in range(8):
+            busy = cleanup.enter_context(subprocess.Popen(BUSY_LOOP))
+            cleanup.callback(busy.kill)
+            os.sched_setaffinity(busy.pid, core)
+        for thread in set(map(int, os.listdir(f"/proc/{main}/task"))) - {main}:
+            with contextlib.suppress(ProcessLookupError):  # As a job's workers are.
+                os.sched_setaffinity(thread, core)
+                os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
+        time.sleep(1)
+        killed = time.monotonic()
+        member.process.kill()
+        assert connection.receive() is None
+        waited = time.monotonic() - killed
+    member.wait_for_exit()
+    assert waited < 2
