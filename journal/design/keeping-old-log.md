@@ -30,3 +30,16 @@ were rejected by that arithmetic, and not built.
   While the history is still filling its share faster than it is compressed, the log does grow new files.
 - **"History lost" is said only if every member says it.** Drivers never resume after that error. A member that cannot be asked gives a retryable error.
 - **A damaged segment that the store has applied is trimmed.** The follower that needed it copies a store, as if it had been away too long.
+
+## What it costs
+
+`tools/peak.py --cores 4 --documents 4000000 --scratch /dev/shm peak` ran on a quiet 32-core EPYC, without the history (`19ba951`) and with it (`db47ce1`), in turn.
+
+| | Without | With |
+|---|---|---|
+| Peak, thousands a second | 322; 327; 331; 335 | 283; 312; 324; 362 |
+| µs an operation | 55.3; 53.2; 53.2; 53.3 | 62.3; 56.4; 54.9; 50.6 |
+
+By the medians, the peak is 3.4% lower and an operation 4.5% dearer. The runs with the history spread over 25%, so this neither shows nor rules out
+a cost within 3%. The guess was 1.6%. The likely rest is that the history was still growing, so that every segment was a new file, whose pages memory
+must first be found for. That was not measured apart, and neither was a real disk.
