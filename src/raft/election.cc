@@ -143,10 +143,18 @@ void Election::Stand(Term term) {
   Ask(false, term);
 }
 
+std::optional<uint64_t> Election::ForcedAt() const {
+  const Config& config = node_.config();
+  const bool forced = EpochOf(node_.index().last().term) > 0 && node_.log.state().knows_commit;
+  if (!forced || config.set_version < kSetVersion7) return std::nullopt;
+  return config.time_base;
+}
+
 void Election::Ask(bool pre_vote, Term term) {
   VoteRequest request{pre_vote, term, node_.index().last(), forcing()};
   if (forcing() || !node_.config().founded()) request.voters = Voters();
   if (forcing() && sponsor_ != node_.self()) request.sponsor = sponsor_;
+  if (!forcing()) request.forced_at = ForcedAt();
   (pre_vote ? pre_vote_ : vote_)->granted[node_.self()] = node_.AsSender();
   for (const MemberId& member : Asked(pre_vote)) {
     if (member != node_.self()) node_.Send(member, request);
@@ -194,7 +202,10 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
   // A log that started afresh has no term, yet its store holds committed entries up to its end.
   const LogPoint last = node_.index().last();
   const bool holds_more = request.forced && last.term == 0 && last.position > request.last.position;
-  reply.granted = free && up_to_date && !fenced && !holds_more && !lapsed && !reply.other_seeds;
+  const bool other_force = request.forced_at && EpochOf(request.last.term) == EpochOf(last.term) &&
+                           ForcedAt().value_or(*request.forced_at) != *request.forced_at;
+  reply.granted =
+      free && up_to_date && !fenced && !other_force && !holds_more && !lapsed && !reply.other_seeds;
   backed_force_ |= request.forced && reply.granted;
   if (request.pre_vote || !reply.granted) return node_.Send(from, reply);
   took_part_in_force_ |= request.forced;

@@ -66,6 +66,9 @@ class Election {
 
   void BeginForce(std::vector<MemberId> voters, const MemberId& sponsor);
   bool MayStand() const;
+  // The time base of the force that began this log's epoch, if any. Two forces can begin the same
+  // epoch, and the terms of their logs do not compare.
+  std::optional<uint64_t> ForcedAt() const;
   std::vector<MemberId> Asked(bool pre_vote) const;
   void Ask(bool pre_vote, Term term);
   void Stand(Term term);

@@ -12,11 +12,18 @@ bool Follower::DeclinesEntries() const {
          node_.now - set_moved_at_ < 2 * kRetryTicks;
 }
 
+// Every leader of an epoch has the entry that began it, unless another force began the same epoch.
+bool Follower::MayReplace(Position position) const {
+  if (position <= node_.commit) return false;
+  const Term before = *node_.index().TermAt(position - 1);
+  return before == 0 || node_.log_predates_force() || EpochOf(before) == EpochOf(node_.term());
+}
+
 // Terms repeat if a set is forced twice from the same state, or goes back to old disks.
 Follower::Match Follower::Compare(LogPoint point, std::optional<uint64_t> history_id) {
   const std::optional<Term> term = node_.index().TermAt(point.position);
   if (term != point.term) {
-    diverged_ |= term.value_or(Term()) != 0 && point.position <= node_.commit;
+    diverged_ |= term.value_or(Term()) != 0 && !MayReplace(point.position);
     return Match::kDiffers;
   }
   const uint64_t own_id = node_.index().HistoryAt(point.position).id;

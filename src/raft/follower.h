@@ -39,6 +39,7 @@ class Follower {
 
   // Compares an entry of the leader's with this log's, and notes if they have diverged.
   Match Compare(LogPoint point, std::optional<uint64_t> history_id);
+  bool MayReplace(Position position) const;  // The entry there, and all after it.
   bool DeclinesEntries() const;
   // False if they show that this log has diverged.
   bool Accept(std::vector<Entry>& entries);

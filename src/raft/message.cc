@@ -79,7 +79,8 @@ class Encoder {
         if (value.history_id) PutFixed(out_, *value.history_id);
       }
       if constexpr (std::same_as<T, VoteRequest>) {
-        if (value.sponsor) Put(value.sponsor);
+        if (value.sponsor || value.forced_at) Put(value.sponsor);
+        if (value.forced_at) Put(value.forced_at);
       }
       if constexpr (std::same_as<T, HeartbeatReply>) {
         if (value.equipped_at) Put(value.equipped_at);
@@ -156,6 +157,7 @@ class Decoder {
       }
       if constexpr (std::same_as<T, VoteRequest>) {
         if (!in_.done()) Get(value.sponsor);
+        if (!in_.done()) Get(value.forced_at);
       }
       if constexpr (std::same_as<T, HeartbeatReply>) {
         if (!in_.done()) Get(value.equipped_at);

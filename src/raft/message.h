@@ -38,6 +38,7 @@ struct VoteRequest {
   // In a force that the sender has taken over, the survivor that the operator asked. Its vote is
   // the proof that the operator still waits.
   std::optional<MemberId> sponsor;
+  std::optional<uint64_t> forced_at;  // See Election::ForcedAt. From set version 7 on.
 };
 
 struct VoteReply {

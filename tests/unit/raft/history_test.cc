@@ -112,5 +112,60 @@ TEST(HistoryId, AMemberOfAnUndoneHistoryWithTheSameTermsMatchesNothingAndCopies)
   }
 }
 
+// Its entries could be replaced, but they may be the only copy of acknowledged writes.
+TEST(HistoryId, AnotherForceOfTheSameEpochHasDivergedWhereverItBegan) {
+  Cluster set;
+  set.Found("abc");
+  set.Tick(10);
+  set.Stop("bc");
+  set.Write('a', "only here");
+  for (const char name : {'a', 'b'}) {
+    set.Stop("a");
+    set.RestartUnderMark(name);
+    set.node(name).Force({MemberId(1, name)});
+    set.Tick(10);
+  }
+  set.RestartUnderMark('b');  // So that its next entries are of another term.
+  set.Tick(10);
+  set.RestartUnderMark('a');
+  set.node('b').ChangeMembership({MembershipChange::Kind::kAddVoter, "a"});
+  for (int tick = 0; tick < 20; ++tick) {
+    set.node('b').Tick(set.wall_seconds);
+    set.Settle();
+  }
+  EXPECT_TRUE(set.node('a').diverged());
+}
+
+TEST(HistoryId, AnOldDiskOfAnotherForceWinsNoElectionWithItsLaterTerm) {
+  Cluster set;
+  set.Found("abcd");
+  set.Tick(10);
+  const TestDisk before = set['a'].disk;
+  const auto force_both = [&] {
+    set.Stop("abcd");
+    set.wall_seconds += 100;
+    for (const char name : {'a', 'b'}) {
+      set[name].seeds = Names("ab");
+      set.RestartWith(name, before);
+    }
+    set.node('a').Force(Names("ab"));
+    set.Tick(20);
+  };
+  force_both();
+  for (const auto& [from, to] : {std::pair('a', "b"), std::pair('b', "a")}) {
+    set.node(from).TransferLeadership(to);
+    set.Tick(10);
+  }
+  const TestDisk undone = set['a'].disk;
+  force_both();
+  set.Write('a', "kept");
+  set.RestartWith('a', undone);
+  set.Tick(Cluster::kPatienceTicks);
+  EXPECT_NE(set.node('a').role(), Role::kLeader);
+  set.RestartWith('a', {});
+  set.Tick(Cluster::kPatienceTicks);
+  EXPECT_EQ(set.Data('a'), "kept");
+}
+
 }  // namespace
 }  // namespace underway::raft
