@@ -74,6 +74,8 @@
   X(ExceededTimeLimit, 262) \
   X(OperationNotSupportedInTransaction, 263) \
   X(IndexBuildAborted, 276) \
+  X(ChangeStreamFatalError, 280) \
+  X(ChangeStreamHistoryLost, 286) \
   X(QueryExceededMemoryLimitNoDiskUseAllowed, 292) \
   X(DataCorruptionDetected, 300) \
   X(MechanismUnavailable, 334) \

@@ -80,6 +80,7 @@ struct Collection {
   // Indexes that were replaced, and are not unique any more. A member maintains and uses its copy
   // of one until it has the index that now bears the name. None is built.
   std::vector<Index> retired;
+  bool keeps_images = false;  // Whether the log holds the document that each write replaces.
 
   const Index* FindIndex(std::string_view name) const;
   // The uncommitted index that is to take the name over.

@@ -89,9 +89,19 @@ class Editor {
     const Collection* existing = catalog_.Find(change.ns);
     if (existing == nullptr) {
       Create(change.ns, change.format.value_or(catalog_.default_format));
+      (*this)(SetOptions{change.ns, change.keeps_images});
     } else if (change.format && *change.format != existing->format) {
       Fail(Code::kNamespaceExists, "{} exists in another storage format", change.ns);
+    } else if (change.keeps_images && *change.keeps_images != existing->keeps_images) {
+      Fail(Code::kNamespaceExists, "{} exists with other options", change.ns);
     }
+  }
+
+  void operator()(const SetOptions& change) {
+    Collection collection = Get(change.ns);
+    if (!change.keeps_images || *change.keeps_images == collection.keeps_images) return;
+    collection.keeps_images = *change.keeps_images;
+    Put(std::move(collection));
   }
 
   void operator()(const DropCollection& change) {

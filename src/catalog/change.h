@@ -10,10 +10,11 @@
 
 namespace underway::catalog {
 
-// Repeating it succeeds, unless it names another format.
+// Repeating it succeeds, unless it names another format or option.
 struct CreateCollection {
   std::string ns;
   std::optional<Format> format;  // Else the catalog's default.
+  std::optional<bool> keeps_images;
 };
 struct DropCollection {
   std::string ns;
@@ -121,11 +122,17 @@ struct SetExpiry {
   std::optional<bool> hidden;  // Also hides or shows it. Needs set version 6.
 };
 
+// Needs set version 7.
+struct SetOptions {
+  std::string ns;
+  std::optional<bool> keeps_images;
+};
+
 // The order is stored in logs: add only at the end.
 using Change = std::variant<CreateCollection, DropCollection, DropDatabase, StartBuild, DropIndexes,
                             HideIndex, StartMigration, Vote, LapseVotes, AssignSlots, Enforce,
                             CommitJob, AbortJob, ControlJob, SetDefaultFormat, SetUser,
-                            ReplaceIndex, ForgetRetired, SetUniqueness, SetExpiry>;
+                            ReplaceIndex, ForgetRetired, SetUniqueness, SetExpiry, SetOptions>;
 
 // Whether the two would hold the same entries, refuse the same writes and expire the same
 // documents.

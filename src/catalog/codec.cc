@@ -39,6 +39,7 @@ void Fields(Collection& collection, auto&& field) {
   field("migration", collection.migration);
   field("created", collection.created_ms);
   field("retired", collection.retired);
+  field("images", collection.keeps_images);
 }
 
 void Fields(Job& job, auto&& field) {
@@ -75,6 +76,12 @@ void Fields(Catalog& catalog, auto&& field) {
 void Fields(CreateCollection& change, auto&& field) {
   field("ns", change.ns);
   field("format", change.format);
+  field("images", change.keeps_images);
+}
+
+void Fields(SetOptions& change, auto&& field) {
+  field("ns", change.ns);
+  field("images", change.keeps_images);
 }
 
 void Fields(DropCollection& change, auto&& field) { field("ns", change.ns); }

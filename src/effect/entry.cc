@@ -21,28 +21,31 @@ enum class Body : uint8_t {
 constexpr uint8_t kStamped = 0x80;       // In the version. The stamp then ends the entry.
 constexpr uint8_t kHasOldFields = 0x80;  // In a write's kind.
 constexpr uint8_t kHasPatch = 0x40;      // Likewise.
+constexpr uint8_t kHasDetails = 0x20;    // Likewise.
 constexpr uint64_t kMaxPartBytes = 256 << 20;
 
 [[noreturn]] void Damaged() { Fail(Code::kDataCorruptionDetected, "a log entry is malformed"); }
 
 bool RefersToPieces(const Writes& body) { return body.pieces != 0 || !body.withdrawn.empty(); }
 
-void PutWrites(std::string& out, const Writes& body) {
+void PutWrites(std::string& out, const Writes& body, uint8_t version) {
   constexpr size_t kOverhead = 16;  // Ample for the numbers beside each item.
-  size_t size = 4 * kOverhead + sizeof(Stamp);
+  size_t size = 4 * kOverhead + body.ns.size() + sizeof(Stamp);
   for (const Write& write : body.writes) {
     size += (write.patch.empty() ? write.document.bytes() : write.patch).size() +
-            write.old_fields.value_or(bson::View()).bytes().size() + kOverhead;
+            write.old_fields.value_or(bson::View()).bytes().size() + write.details.size() +
+            kOverhead;
   }
   for (const SessionRecord& r : body.sessions) size += r.key.size() + r.value.size() + kOverhead;
   out.reserve(out.size() + size);
 
   PutVarint(out, body.collection);
+  if (version >= kSetVersion7) PutBytes(out, body.ns);
   PutVarint(out, body.writes.size());
   for (const Write& write : body.writes) {
-    PutFixed<uint8_t>(out, static_cast<uint8_t>(write.kind) |
-                               (write.old_fields ? kHasOldFields : 0) |
-                               (write.patch.empty() ? 0 : kHasPatch));
+    PutFixed<uint8_t>(
+        out, static_cast<uint8_t>(write.kind) | (write.old_fields ? kHasOldFields : 0) |
+                 (write.patch.empty() ? 0 : kHasPatch) | (write.details.empty() ? 0 : kHasDetails));
     PutVarint(out, write.old_bytes);
     if (write.patch.empty()) {
       PutBytes(out, write.document.bytes());
@@ -51,6 +54,7 @@ void PutWrites(std::string& out, const Writes& body) {
       PutBytes(out, write.patch);
     }
     if (write.old_fields) PutBytes(out, write.old_fields->bytes());
+    if (!write.details.empty()) PutBytes(out, write.details);
   }
   PutVarint(out, body.sessions.size());
   for (const SessionRecord& record : body.sessions) {
@@ -59,18 +63,68 @@ void PutWrites(std::string& out, const Writes& body) {
   }
 }
 
-void PutPieceReferences(std::string& out, const Writes& body) {
-  PutVarint(out, body.pieces);
-  PutVarint(out, body.withdrawn.size());
-  for (const uint64_t number : body.withdrawn) PutVarint(out, number);
+void PutNumbers(std::string& out, const std::vector<uint64_t>& numbers) {
+  PutVarint(out, numbers.size());
+  for (const uint64_t number : numbers) PutVarint(out, number);
 }
 
-void PutTransaction(std::string& out, const Transaction& transaction) {
+std::vector<uint64_t> GetNumbers(Reader& in) {
+  std::vector<uint64_t> numbers;
+  for (uint64_t left = in.Varint(); left > 0; --left) numbers.push_back(in.Varint());
+  return numbers;
+}
+
+void PutPieceReferences(std::string& out, const Writes& body, uint8_t version) {
+  PutVarint(out, body.pieces);
+  PutNumbers(out, body.withdrawn);
+  if (version < kSetVersion7 || body.pieces == 0) return;
+  PutVarint(out, body.first_piece.number());
+  PutNumbers(out, body.all_withdrawn);
+}
+
+void GetPieceReferences(Reader& in, uint8_t version, Writes& body) {
+  body.pieces = in.Varint();
+  body.withdrawn = GetNumbers(in);
+  if (version < kSetVersion7 || body.pieces == 0) return;
+  body.first_piece = Position(in.Varint());
+  body.all_withdrawn = GetNumbers(in);
+}
+
+void PutOutcome(std::string& out, const std::vector<Notice>& outcome) {
+  PutVarint(out, outcome.size());
+  for (const Notice& notice : outcome) {
+    PutFixed(out, notice.kind);
+    PutVarint(out, notice.collection);
+    PutBytes(out, notice.ns);
+    PutBytes(out, notice.description.bytes());
+    PutBytes(out, notice.before.bytes());
+    PutBytes(out, notice.to);
+    PutVarint(out, notice.dropped);
+  }
+}
+
+std::vector<Notice> GetOutcome(Reader& in) {
+  const auto document = [&in] {
+    return bson::Document(bson::Validate(in.Bytes(), 2 * bson::kMaxMessageDepth));
+  };
+  std::vector<Notice> outcome;
+  for (uint64_t left = in.Varint(); left > 0; --left) {
+    outcome.push_back({in.Fixed<Notice::Kind>(), in.Varint(), std::string(in.Bytes()), document(),
+                       document(), std::string(in.Bytes()), in.Varint()});
+  }
+  return outcome;
+}
+
+void PutTransaction(std::string& out, const Transaction& transaction, uint8_t version) {
   PutFixed(out, Body::kTransaction);
+  if (version >= kSetVersion7) {
+    PutBytes(out, transaction.session);
+    PutVarint(out, transaction.number);
+  }
   PutVarint(out, transaction.parts.size());
   for (const Writes& part : transaction.parts) {
     CHECK(!RefersToPieces(part));
-    PutWrites(out, part);
+    PutWrites(out, part, version);
   }
 }
 
@@ -97,32 +151,38 @@ bson::View GetDocument(Reader& in) {
   return bson::View(bytes);
 }
 
-Writes GetWrites(Reader& in, uint8_t version) {
+Writes GetWrites(Reader& in, uint8_t version, Superseded superseded) {
   Writes body{.collection = in.Varint()};
+  if (version >= kSetVersion7) body.ns = in.Bytes();
   for (uint64_t left = in.Varint(); left > 0; --left) {
     const auto flags = in.Fixed<uint8_t>();
     Write& write = body.writes.emplace_back();
-    write.kind = static_cast<Kind>(flags & ~(kHasOldFields | kHasPatch));
-    if (write.kind < Kind::kInsert || write.kind > Kind::kDelete) Damaged();
+    write.kind = static_cast<Kind>(flags & ~(kHasOldFields | kHasPatch | kHasDetails));
+    if (write.kind > Kind::kDelete) Damaged();
     write.old_bytes = static_cast<uint32_t>(in.Varint());
     write.document = GetDocument(in);
     if ((flags & kHasPatch) != 0) write.patch = in.Bytes();
     if ((flags & kHasOldFields) != 0) write.old_fields = GetDocument(in);
+    if ((flags & kHasDetails) != 0) write.details = in.Bytes();
+    if (write.kind != Kind::kSuperseded) continue;
+    if (write.details.empty()) Damaged();
+    if (superseded == Superseded::kSkipped) body.writes.pop_back();
   }
   for (uint64_t left = in.Varint(); left > 0; --left) {
     const std::string_view key = in.Bytes();
     body.sessions.push_back({key, in.Bytes()});
   }
-  if (version < kPiecesVersion) return body;
-  body.pieces = in.Varint();
-  for (uint64_t left = in.Varint(); left > 0; --left) body.withdrawn.push_back(in.Varint());
   return body;
 }
 
-Transaction GetTransaction(Reader& in) {
+Transaction GetTransaction(Reader& in, uint8_t version, Superseded superseded) {
   Transaction transaction;
+  if (version >= kSetVersion7) {
+    transaction.session = in.Bytes();
+    transaction.number = static_cast<int64_t>(in.Varint());
+  }
   for (uint64_t left = in.Varint(); left > 0; --left) {
-    transaction.parts.push_back(GetWrites(in, kOldFieldsVersion));
+    transaction.parts.push_back(GetWrites(in, version, superseded));
   }
   return transaction;
 }
@@ -133,7 +193,9 @@ bool HasPatch(const Writes& body) {
 
 uint8_t VersionOf(const Entry& entry) {
   const auto* body = std::get_if<Writes>(&entry.body);
+  if (!entry.outcome.empty() || (body != nullptr && !body->ns.empty())) return kSetVersion7;
   if (const auto* transaction = std::get_if<Transaction>(&entry.body)) {
+    if (!transaction->session.empty()) return kSetVersion7;
     return std::ranges::any_of(transaction->parts, HasPatch) ? kSetVersion5 : kSetVersion4;
   }
   if (body != nullptr && HasPatch(*body)) return kSetVersion5;
@@ -154,22 +216,24 @@ std::string Encode(const Entry& entry) {
   const uint8_t version = VersionOf(entry);
   PutFixed(out, version);
   PutFixed(out, entry.wall_ms);
-  std::visit(Overloaded{[&](const Writes& writes) {
-                          PutFixed(out, Body::kWrites);
-                          PutWrites(out, writes);
-                          if (version >= kPiecesVersion) PutPieceReferences(out, writes);
-                        },
-                        [&](const Transaction& transaction) { PutTransaction(out, transaction); },
-                        [&](const catalog::Change& change) {
-                          PutFixed(out, Body::kChange);
-                          PutBytes(out, catalog::EncodeChange(change).bytes());
-                        },
-                        [&](const Piece& piece) { PutPiece(out, piece); },
-                        [&](const Tick&) { PutFixed(out, Body::kTick); },
-                        [&](const Pin& pin) {
-                          PutFixed(out, pin.for_sessions ? Body::kSessionPin : Body::kPin);
-                        }},
-             entry.body);
+  std::visit(
+      Overloaded{[&](const Writes& writes) {
+                   PutFixed(out, Body::kWrites);
+                   PutWrites(out, writes, version);
+                   if (version >= kPiecesVersion) PutPieceReferences(out, writes, version);
+                 },
+                 [&](const Transaction& transaction) { PutTransaction(out, transaction, version); },
+                 [&](const catalog::Change& change) {
+                   PutFixed(out, Body::kChange);
+                   PutBytes(out, catalog::EncodeChange(change).bytes());
+                   if (version >= kSetVersion7) PutOutcome(out, entry.outcome);
+                 },
+                 [&](const Piece& piece) { PutPiece(out, piece); },
+                 [&](const Tick&) { PutFixed(out, Body::kTick); },
+                 [&](const Pin& pin) {
+                   PutFixed(out, pin.for_sessions ? Body::kSessionPin : Body::kPin);
+                 }},
+      entry.body);
   return out;
 }
 
@@ -183,7 +247,7 @@ std::optional<Stamp> StampOf(std::string_view payload) {
   return Load<Stamp>(&payload[payload.size() - sizeof(Stamp)]);
 }
 
-Entry Decode(std::string_view payload) {
+Entry Decode(std::string_view payload, Superseded superseded) {
   if (StampOf(payload)) payload.remove_suffix(sizeof(Stamp));
   Reader in(payload);
   const uint8_t version = in.Fixed<uint8_t>() & ~kStamped;
@@ -193,10 +257,12 @@ Entry Decode(std::string_view payload) {
   Entry entry{.wall_ms = in.Fixed<int64_t>()};
   switch (in.Fixed<Body>()) {
     case Body::kWrites:
-      entry.body = GetWrites(in, version);
+      entry.body = GetWrites(in, version, superseded);
+      if (version >= kPiecesVersion) GetPieceReferences(in, version, std::get<Writes>(entry.body));
       break;
     case Body::kChange:
       entry.body = catalog::DecodeChange(bson::Validate(in.Bytes(), 2 * bson::kMaxMessageDepth));
+      if (version >= kSetVersion7) entry.outcome = GetOutcome(in);
       break;
     case Body::kPin:
       entry.body = Pin{};
@@ -208,7 +274,7 @@ Entry Decode(std::string_view payload) {
       entry.body = Pin{.for_sessions = true};
       break;
     case Body::kTransaction:
-      entry.body = GetTransaction(in);
+      entry.body = GetTransaction(in, version, superseded);
       break;
     case Body::kPiece:
       entry.body = GetPiece(in);

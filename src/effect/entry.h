@@ -19,11 +19,13 @@
 namespace underway::effect {
 
 // The newest version that this binary reads. An entry has the oldest that can express it.
-inline constexpr uint8_t kVersion = kSetVersion5;
+inline constexpr uint8_t kVersion = kSetVersion7;
 inline constexpr uint8_t kOldFieldsVersion = 2;
 inline constexpr uint8_t kPiecesVersion = 3;
 
-enum class Kind : uint8_t { kInsert = 1, kUpdate = 2, kDelete = 3 };
+// A superseded write has no effect, since a later one of its entry has the effect of both. It is
+// logged for its details.
+enum class Kind : uint8_t { kSuperseded = 0, kInsert = 1, kUpdate = 2, kDelete = 3 };
 
 struct Write {
   Kind kind = Kind::kInsert;
@@ -36,6 +38,7 @@ struct Write {
   // If not empty, this gives the new document of an update (patch.h), and the log holds only the
   // {_id} of `document`. Never in a piece.
   std::string_view patch;
+  std::string_view details;  // Encoded Details, from set version 7 on.
 
   bson::Value id() const { return document.front().value; }
 };
@@ -46,8 +49,8 @@ struct SessionRecord {
   std::string_view value;
 };
 
-// Each _id and each session key occurs at most once. Either list may be empty. `collection` exists
-// at this position, or is 0 if no document changes.
+// Each session key occurs at most once, and so does each _id, but for superseded writes. Either
+// list may be empty. `collection` exists at this position, or is 0 if no document changes.
 struct Writes {
   catalog::CollectionId collection = 0;
   std::vector<Write> writes;
@@ -56,6 +59,11 @@ struct Writes {
   std::vector<uint64_t> withdrawn;
   // If not 0, the entry also commits the pieces before it, which are this many.
   uint64_t pieces = 0;
+
+  // From set version 7 on, for readers of the log. They begin at a commit, and not at its pieces.
+  std::string_view ns;
+  Position first_piece = 0;
+  std::vector<uint64_t> all_withdrawn;  // By this entry or by any of the pieces.
 };
 
 // A large change is logged ahead in pieces, which change nothing until an entry commits them all.
@@ -68,9 +76,12 @@ struct Piece {
   std::string_view bytes;
 };
 
-// The writes of one transaction, to distinct collections. None of them refers to pieces.
+// The writes of one transaction. None of them refers to pieces.
 struct Transaction {
   std::vector<Writes> parts;
+  // From set version 7 on. The parts are then in the order of the statements.
+  std::string_view session;  // Its UUID, and then its user's.
+  int64_t number = 0;
 };
 
 // Every member keeps its snapshot at exactly this position for a while.
@@ -83,10 +94,33 @@ inline constexpr std::string_view kPinRequest = "pin";
 // Only moves the cluster time of an idle set. It needs set version 7.
 struct Tick {};
 
+// One thing that a catalog change did, as a client would see it.
+struct Notice {
+  // The numbers are stored.
+  enum class Kind : uint8_t {
+    kCreate,
+    kDrop,
+    kDropDatabase,
+    kCreateIndexes,
+    kDropIndexes,
+    kModify,
+    kRename
+  };
+
+  Kind kind = Kind::kCreate;
+  catalog::CollectionId collection = 0;
+  std::string ns;              // Or the name of a dropped database.
+  bson::Document description;  // MongoDB's `operationDescription`.
+  bson::Document before;       // MongoDB's `stateBeforeChange`, without the collection's UUID.
+  std::string to;              // Of a rename.
+  catalog::CollectionId dropped = 0;  // The collection that had that name, if any.
+};
+
 struct Entry {
   // The time that a catalog change records in the catalog. Other entries need none.
   int64_t wall_ms = 0;
   std::variant<Writes, catalog::Change, Pin, Piece, Transaction, Tick> body;
+  std::vector<Notice> outcome;  // Of a catalog change, from set version 7 on.
 };
 
 std::string Encode(const Entry& entry);
@@ -95,8 +129,10 @@ std::string Encode(const Entry& entry);
 void AddStamp(std::string& payload, Stamp stamp);
 std::optional<Stamp> StampOf(std::string_view payload);
 
+enum class Superseded { kSkipped, kKept };
+
 // The result borrows `payload`. Throws kUnsupportedFormat for an entry from a newer release, and
 // kDataCorruptionDetected for a damaged one.
-Entry Decode(std::string_view payload);
+Entry Decode(std::string_view payload, Superseded superseded = Superseded::kSkipped);
 
 }  // namespace underway::effect

@@ -87,14 +87,15 @@ Modifier ParsePush(const Element& field, const Variables&) {
   Push push;
   if (!field.value.is(Type::kDocument) || field.value.AsView()["$each"].missing()) {
     push.values = {field.value};
-    return {std::move(push)};
+    return {.apply = std::move(push), .appends = true};
   }
   for (const Element& clause : field.value.AsView()) {
     if (!ParsePushClause(clause, push)) {
       Fail(Code::kBadValue, "$push of '{}' has an invalid clause '{}'", field.name, clause.name);
     }
   }
-  return {std::move(push)};
+  const bool appends = !push.order;
+  return {.apply = std::move(push), .appends = appends};
 }
 
 Modifier ParseAddToSet(const Element& field, const Variables&) {

@@ -43,6 +43,7 @@ class EditTree {
   void Insert(std::string_view path, Modifier modifier, const ArrayFilters& filters = {},
               Code conflict = Code::kConflictingUpdateOperators);
 
+  const EditNode& root() const { return root_; }
   bool has_positional() const { return has_positional_; }
   bool Uses(const filter::Filter& array_filter) const { return used_.contains(&array_filter); }
 

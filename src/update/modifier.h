@@ -25,6 +25,8 @@ struct Modifier {
   std::function<bson::Value(const Site&)> apply;
   // Whether a path that leads through a scalar is an error even if nothing would be written.
   bool needs_viable_path = true;
+  // Whether a description names the elements that it adds at the end, and not the whole array.
+  bool appends = false;
 };
 
 // `field` is a path and the operator's argument for it, and is borrowed.

@@ -11,6 +11,7 @@
 #include "bson/compare.h"
 #include "filter/filter.h"
 #include "project/projection.h"
+#include "update/description.h"
 #include "update/edit_tree.h"
 #include "update/stored.h"
 
@@ -202,6 +203,12 @@ bool Update::NeedsMatchDetails() const {
 
 Document Update::Apply(View old, const filter::MatchDetails& details) const {
   return Run(*program_, old, details.array_position, false);
+}
+
+std::optional<std::string> Update::Describe(View old, View now) const {
+  if (IsReplacement()) return std::nullopt;
+  const auto* tree = std::get_if<EditTree>(&program_->form);
+  return update::Describe(old, now, tree != nullptr ? &tree->root() : nullptr);
 }
 
 Document Update::Upsert(const filter::Filter& filter) const {

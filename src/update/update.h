@@ -8,6 +8,8 @@
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <string>
 
 #include "bson/value.h"
 #include "expr/variables.h"
@@ -33,6 +35,8 @@ class Update {
   bool NeedsMatchDetails() const;
 
   bson::Document Apply(bson::View old, const filter::MatchDetails& details) const;
+  // Of a change that Apply made. See description.h.
+  std::optional<std::string> Describe(bson::View old, bson::View now) const;
 
   // The document to insert when `filter` matched nothing. Generates an `_id` if none is given.
   bson::Document Upsert(const filter::Filter& filter) const;

@@ -1,15 +1,10 @@
 #include "write/action.h"
 
-#include "bson/builder.h"
-#include "bson/key.h"
-#include "effect/patch.h"
 #include "expr/utf8.h"
 #include "query/find.h"
 #include "update/stored.h"
 
 namespace underway::write {
-
-using effect::Kind;
 
 namespace {
 
@@ -61,7 +56,7 @@ Proposal Action::Propose(bson::View old, const filter::MatchDetails& details,
     if (document->bytes() == old.bytes()) return proposal;
     proposal.result.modified = 1;
   }
-  proposal.edit = MakeEdit(old, std::move(document), rules);
+  proposal.edit = MakeEdit(old, std::move(document), rules, update_ ? &*update_ : nullptr);
   return proposal;
 }
 
@@ -73,25 +68,6 @@ Proposal Action::Create(const Rules& rules) const {
   if (update_) result.upserted_id = bson::OwnedValue(edit.document.view().front().value);
   if (statement_.image == Image::kAfter) result.image = edit.document;
   return {std::move(edit), std::move(result)};
-}
-
-Edit MakeEdit(std::optional<bson::View> old, std::optional<bson::Document> document,
-              const Rules& rules) {
-  Edit edit{.kind = !old ? Kind::kInsert : document ? Kind::kUpdate : Kind::kDelete};
-  Rules::Checked checked =
-      rules.Check(old, document ? std::optional(document->view()) : std::nullopt);
-  edit.claims = std::move(checked.claims);
-  edit.entry_bytes = checked.entry_bytes;
-  edit.adds_long_key = checked.adds_long_key;
-  edit.repeats_keys = checked.repeats_keys;
-  edit.document = document ? std::move(*document) : bson::Builder().Add(old->front()).Finish();
-  edit.id_key = bson::Key(edit.document.view().front().value);
-  if (old) {
-    edit.old_bytes = static_cast<uint32_t>(old->bytes().size());
-    edit.old_fields = rules.KeyFields(*old);
-    edit.patch = effect::MakePatch(old->bytes(), edit.document.bytes());
-  }
-  return edit;
 }
 
 int64_t TicksToParse(const Statement& statement) {

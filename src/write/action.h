@@ -47,10 +47,6 @@ class Action {
   std::optional<std::string> id_key_;
 };
 
-// From one version of a document to another; it needs one of them. Throws as Rules::Check does.
-Edit MakeEdit(std::optional<bson::View> old, std::optional<bson::Document> document,
-              const Rules& rules);
-
 // What parsing it costs, for Operation::Tick.
 int64_t TicksToParse(const Statement& statement);
 

@@ -3,6 +3,7 @@
 #include "catalog/admission.h"
 #include "effect/entry.h"
 #include "index/budget.h"
+#include "write/catalog_outcome.h"
 #include "write/services.h"
 
 namespace underway::write {
@@ -78,10 +79,11 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
     }
     if (!outcome.applied.changed) return Reply(task, std::move(outcome), false);
     entry.body = *task.change;
+    entry.outcome = OutcomeOf(*task.change, snapshot->catalog(), after);
   }
   try {
-    outcome.position = services_.sequencer.Log(task.term, effect::Encode(entry),
-                                               Redefined(snapshot->catalog(), after, task.change));
+    outcome.position = services_.sequencer.LogChange(
+        task.term, std::move(entry), Redefined(snapshot->catalog(), after, task.change));
   } catch (const Wait& wait) {
     return services_.Park(
         task.term, wait, since, [this, task, since] { Run(task, since); }, give_up);

@@ -16,6 +16,15 @@ using effect::Kind;
 // Index entries take apply's memory, but none of the log, so more of them fit in a batch.
 constexpr size_t kEntryDiscount = 16;
 
+namespace {
+
+// Borrows the edit.
+effect::Write WriteOf(const Edit& edit) {
+  return {edit.kind, edit.document, edit.old_bytes, edit.old_fields, edit.patch, edit.details};
+}
+
+}  // namespace
+
 Draft::Draft(Sequencer& sequencer, Term term, std::string_view ns, const Caller* caller)
     : sequencer_(sequencer), basis_(sequencer.Open(term, ns)), caller_(caller) {
   collection_ = basis_.snapshot->Find(ns);
@@ -43,7 +52,7 @@ Verdict Draft::CatchUp() {
   for (const Read& read : reads_) first_read.try_emplace(read.slot, read.position);
   const std::unique_ptr<Feed> feed = std::move(feed_);
   Renew();
-  if (basis_.collection() != old.collection() ||
+  if (basis_.collection() != old.collection() || basis_.set_version != old.set_version ||
       (old.rules && &old.rules->collection() != &basis_.rules->collection())) {
     return Verdict::kRedefined;
   }
@@ -159,6 +168,8 @@ void Draft::Merge(Edit edit) {
     claims_[ClaimSlot(claim.rule->index->id, claim.key)] = edit.id_key;
   }
   if (edit.sent) return;
+  if (!LogsDetails()) edit.details.clear();
+  if (edit.order == 0) edit.order = static_cast<uint32_t>(edits_.size() + superseded_.size() + 1);
   if (basis_.set_version < kSetVersion5) edit.patch.clear();
   bytes_ += std::max<size_t>({edit.bytes(), edit.old_bytes, edit.entry_bytes / kEntryDiscount});
   const auto [place, added] = edited_.try_emplace(edit.id_key, edits_.size());
@@ -168,8 +179,25 @@ void Draft::Merge(Edit edit) {
   }
   // A request has one verb, so only an update can meet a document twice.
   CHECK(edit.kind == Kind::kUpdate);
-  edits_[place->second].document = std::move(edit.document);
-  edits_[place->second].patch.clear();
+  Edit& both = edits_[place->second];
+  if (LogsDetails()) StageSuperseded(Superseded(both.document, both.details, both.order));
+  both.order = edit.order;
+  both.document = std::move(edit.document);
+  both.patch.clear();
+  both.details = std::move(edit.details);
+}
+
+void Draft::StageSuperseded(Edit edit) {
+  if (LogsDetails()) superseded_.push_back(std::move(edit));
+}
+
+std::vector<const Edit*> Draft::EditsInOrder() const {
+  std::vector<const Edit*> all;
+  all.reserve(superseded_.size() + edits_.size());
+  for (const Edit& edit : superseded_) all.push_back(&edit);
+  for (const Edit& edit : edits_) all.push_back(&edit);
+  std::ranges::sort(all, {}, &Edit::order);
+  return all;
 }
 
 void Draft::StageSession(std::string key, std::string value) {
@@ -178,7 +206,10 @@ void Draft::StageSession(std::string key, std::string value) {
 
 size_t Draft::LoggedBytes() const {
   size_t bytes = 0;
-  for (const Edit& edit : edits_) bytes += edit.patch.empty() ? edit.bytes() : edit.patch.size();
+  for (const Edit& edit : edits_) {
+    bytes += edit.patch.empty() ? edit.bytes() : edit.patch.size() + edit.details.size();
+  }
+  for (const Edit& edit : superseded_) bytes += edit.bytes();
   for (const auto& [key, value] : sessions_) bytes += value.size();
   return bytes;
 }
@@ -190,10 +221,11 @@ size_t Draft::PatchedBytes() const {
 }
 
 void Draft::SendAhead(PieceWriter& piece_writer) {
-  for (const Edit& edit : edits_) piece_writer.Add(edit);
+  for (const Edit* edit : EditsInOrder()) piece_writer.Add(*edit);
   for (const auto& [key, value] : sessions_) piece_writer.AddSession(key, value);
   piece_writer.Send();
   edits_.clear();
+  superseded_.clear();
   sessions_.clear();
   Conclude(piece_writer);
 }
@@ -201,13 +233,33 @@ void Draft::SendAhead(PieceWriter& piece_writer) {
 // Borrows the edits.
 effect::Writes Draft::Describe() const {
   effect::Writes writes{.collection = edits_.empty() ? 0 : collection_->definition().id};
+  if (LogsDetails()) writes.ns = basis_.ns;
   writes.writes.reserve(edits_.size());
-  for (const Edit& edit : edits_) {
-    writes.writes.push_back(
-        {edit.kind, edit.document, edit.old_bytes, edit.old_fields, edit.patch});
+  if (superseded_.empty()) {
+    for (const Edit& edit : edits_) writes.writes.push_back(WriteOf(edit));
+  } else {
+    for (const Edit* edit : EditsInOrder()) writes.writes.push_back(WriteOf(*edit));
   }
   for (const auto& [key, value] : sessions_) writes.sessions.push_back({key, value});
   return writes;
+}
+
+// One part for each run of writes to a collection.
+std::vector<effect::Writes> Draft::DescribeInOrder(const std::deque<Draft>& drafts) {
+  std::vector<effect::Writes> parts(1);
+  std::vector<std::pair<const Edit*, const Basis*>> edits;
+  for (const Draft& draft : drafts) {
+    for (const auto& [key, value] : draft.sessions_) parts[0].sessions.push_back({key, value});
+    for (const Edit* edit : draft.EditsInOrder()) edits.emplace_back(edit, &draft.basis_);
+  }
+  std::ranges::sort(edits, {}, [](const auto& each) { return each.first->order; });
+  for (const auto& [edit, basis] : edits) {
+    if (parts.back().collection != basis->collection()) {
+      parts.push_back({.collection = basis->collection(), .ns = basis->ns});
+    }
+    parts.back().writes.push_back(WriteOf(*edit));
+  }
+  return parts;
 }
 
 void Draft::MoveInto(Batch& batch) {
@@ -232,9 +284,14 @@ Submission Draft::Seal() {
   return {.payload = std::move(payload), .batch = std::move(batch)};
 }
 
-Sequenced Draft::SubmitTogether(std::deque<Draft>& drafts) {
+Sequenced Draft::SubmitTogether(std::deque<Draft>& drafts, std::string_view session,
+                                int64_t txn_number) {
   effect::Transaction transaction;
-  for (const Draft& draft : drafts) transaction.parts.push_back(draft.Describe());
+  if (drafts.front().LogsDetails()) {
+    transaction = {DescribeInOrder(drafts), session, txn_number};
+  } else {
+    for (const Draft& draft : drafts) transaction.parts.push_back(draft.Describe());
+  }
   std::string payload = effect::Encode({.body = std::move(transaction)});
   // The overlay keeps an entry's items alive through any one of its batches.
   const auto batches = std::make_shared<std::vector<Batch>>(drafts.size());
@@ -263,6 +320,7 @@ Sequenced Draft::Submit(const Feed* feed) {
   if (piece_writer != nullptr && sequenced.verdict == Verdict::kAccepted) piece_writer->Committed();
   reads_.clear();
   edits_.clear();
+  superseded_.clear();
   edited_.clear();
   claims_.clear();
   sessions_.clear();

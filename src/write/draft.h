@@ -11,32 +11,12 @@
 #include <string>
 #include <vector>
 
-#include "effect/entry.h"
-#include "write/pacer.h"
+#include "write/edit.h"
 #include "write/sequencer.h"
 
 namespace underway::write {
 
 class PieceWriter;
-
-// A change to one document.
-struct Edit {
-  effect::Kind kind = effect::Kind::kInsert;
-  std::string id_key;
-  bson::Document document;  // For a delete, only {_id}.
-  uint32_t old_bytes = 0;
-  std::vector<Claim> claims;
-  std::optional<bson::Document> old_fields;  // See effect::Write.
-  std::string patch;                         // Likewise.
-  size_t entry_bytes = 0;                    // See Rules::Checked.
-  bool repeats_keys = false;                 // Likewise.
-  bool adds_long_key = false;                // Likewise.
-  bool sent = false;  // In a piece. A draft only checks and records its claims.
-
-  // About what it adds to an entry, if it is logged whole.
-  size_t bytes() const { return document.bytes().size() + 8; }
-  size_t weight() const { return Weight(bytes() + entry_bytes, 1); }
-};
 
 class Draft {
  public:
@@ -59,6 +39,8 @@ class Draft {
   // Adds all the edits, which are to different documents, or throws kDuplicateKey and adds none.
   // Throws Wait if this member lacks a unique index that they touch, or has no room for a long key.
   void Stage(std::span<Edit> edits);
+  // See Superseded. Its order must be given, as must that of every other edit.
+  void StageSuperseded(Edit edit);
   // An empty value deletes.
   void StageSession(std::string key, std::string value);
   bool has_effects() const {
@@ -77,7 +59,8 @@ class Draft {
   // Leaves the draft empty, on the same basis.
   Sequenced Submit(const Feed* feed = nullptr);
   // Logs all their changes, to distinct collections, as one entry. They are of no use afterwards.
-  static Sequenced SubmitTogether(std::deque<Draft>& drafts);
+  static Sequenced SubmitTogether(std::deque<Draft>& drafts, std::string_view session,
+                                  int64_t txn_number);
   // Moves an empty draft to the newest snapshot.
   void Renew();
   // For work that was outrun before. Until the next Submit or Renew it keeps a feed of its own, so
@@ -93,7 +76,10 @@ class Draft {
   void CheckUnique(std::span<const Edit> edits);
   bool Taken(const Claim& claim, const Edit& edit, const Incoming& incoming);
   void Merge(Edit edit);
+  bool LogsDetails() const { return basis_.set_version >= kSetVersion7; }
+  std::vector<const Edit*> EditsInOrder() const;
   effect::Writes Describe() const;
+  static std::vector<effect::Writes> DescribeInOrder(const std::deque<Draft>& drafts);
   void MoveInto(Batch& batch);
   Submission Seal();
   Verdict CatchUp();
@@ -105,6 +91,7 @@ class Draft {
 
   std::vector<Read> reads_;
   std::vector<Edit> edits_;
+  std::vector<Edit> superseded_;
   absl::flat_hash_map<std::string, size_t> edited_;       // From _id key to its place in edits_.
   absl::flat_hash_map<std::string, std::string> claims_;  // From slot to _id key.
   std::vector<std::pair<std::string, std::string>> sessions_;

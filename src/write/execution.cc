@@ -475,7 +475,7 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
 void Execution::StepLarge(Planned& planned) {
   Draft draft(services_.sequencer, term_, request_.ns, request_.caller.get());
   if (!Refresh(draft, planned, false)) return;
-  PieceWriter piece_writer(services_, term_, draft.basis().collection(), operation_);
+  PieceWriter piece_writer(services_, draft.basis(), operation_);
   for (size_t last = SIZE_MAX, left = 0;
        (left = planned.selection->unsent_weight()) > Pacer::kShortEntry && left < last / 2;
        last = left) {
@@ -524,8 +524,7 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
       (draft.PatchedBytes() > kMaxPatchedBesideSmall && services_.small_requests.Recent());
   if (may_use_pieces && large && MayUsePieces()) {
     if (!in_large_pool_) throw NeedsLargePool{};
-    piece_writer =
-        std::make_unique<PieceWriter>(services_, term_, draft.basis().collection(), operation_);
+    piece_writer = std::make_unique<PieceWriter>(services_, draft.basis(), operation_);
     draft.SendAhead(*piece_writer);
   }
   const Held held(*this);

@@ -15,11 +15,11 @@ std::shared_ptr<PieceItems> FreedIn(Pool& pool) {
 
 }  // namespace
 
-PieceWriter::PieceWriter(Services& services, Term term, catalog::CollectionId collection,
-                         Operation& operation)
+PieceWriter::PieceWriter(Services& services, const Basis& basis, Operation& operation)
     : services_(services),
-      term_(term),
-      collection_(collection),
+      term_(basis.term),
+      collection_(basis.collection()),
+      ns_(basis.set_version >= kSetVersion7 ? basis.ns : ""),
       operation_(operation),
       pacer_(services.small_requests),
       items_(FreedIn(services.pool)) {}
@@ -37,7 +37,9 @@ PieceWriter::~PieceWriter() {
 
 void PieceWriter::Add(const Edit& edit) {
   part_.writes.push_back({edit.kind, edit.document, edit.old_bytes, edit.old_fields});
+  if (!ns_.empty()) part_.writes.back().details = edit.details;
   weight_ += edit.weight();
+  if (edit.kind == effect::Kind::kSuperseded) return;  // Nothing is withdrawn beside these.
   Remember(DocumentSlot(collection_, edit.id_key),
            edit.kind == effect::Kind::kDelete ? "" : edit.document.bytes());
   ++writes_;
@@ -58,12 +60,14 @@ void PieceWriter::Withdraw(std::string_view id_key) {
   const auto found = items_->find(DocumentSlot(collection_, id_key));
   CHECK(found != items_->end());
   part_.withdrawn.push_back(found->second.second);
+  all_withdrawn_.push_back(found->second.second);
   item_bytes_ -= found->second.first.size() + kItemOverheadBytes;
   items_->erase(found);
 }
 
 void PieceWriter::Send() {
   part_.collection = collection_;
+  part_.ns = ns_;
   const std::string part = effect::Encode({.body = std::exchange(part_, {})});
   const size_t weight = std::exchange(weight_, 0);
   for (std::string_view rest = part; !rest.empty();) {
@@ -74,9 +78,9 @@ void PieceWriter::Send() {
         rest.substr(0, rest.size() < most + most / 2 ? rest.size() : most);
     rest.remove_prefix(bytes.size());
     const effect::Piece piece{collection_, pieces_, rest.size(), bytes};
-    pacer_.Logged(services_.sequencer.Log(term_, effect::Encode({.body = piece})),
-                  weight * bytes.size() / part.size());
-    ++pieces_;
+    const Position position = services_.sequencer.Log(term_, effect::Encode({.body = piece}));
+    pacer_.Logged(position, weight * bytes.size() / part.size());
+    if (pieces_++ == 0) first_piece_ = position;
   }
 }
 
@@ -97,6 +101,8 @@ void PieceWriter::Conclude(effect::Writes& writes, Batch& batch) const {
   writes.collection = batch.collection = collection_;
   writes.pieces = pieces_;
   writes.withdrawn = part_.withdrawn;
+  writes.first_piece = first_piece_;
+  writes.all_withdrawn = all_withdrawn_;
   batch.piece_items = items_;
   batch.bytes += item_bytes_;
 }

@@ -21,8 +21,7 @@ inline constexpr size_t kMaxDirectWeight = 512 << 10;
 
 class PieceWriter {
  public:
-  PieceWriter(Services& services, Term term, catalog::CollectionId collection,
-              Operation& operation);
+  PieceWriter(Services& services, const Basis& basis, Operation& operation);
   // Tells the members to drop the pieces, unless they were committed.
   ~PieceWriter();
   PieceWriter(const PieceWriter&) = delete;
@@ -49,6 +48,7 @@ class PieceWriter {
   Services& services_;
   const Term term_;
   const catalog::CollectionId collection_;
+  const std::string ns_;  // Empty before set version 7, when pieces have no details.
   Operation& operation_;
   Pacer pacer_;
 
@@ -56,6 +56,8 @@ class PieceWriter {
   size_t weight_ = 0;
   uint64_t pieces_ = 0;
   uint64_t writes_ = 0;
+  Position first_piece_ = 0;
+  std::vector<uint64_t> all_withdrawn_;
   const std::shared_ptr<PieceItems> items_;
   size_t item_bytes_ = 0;
 };

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "effect/entry.h"
-
 namespace underway::write {
 namespace {
 
@@ -121,7 +119,18 @@ std::shared_ptr<const Rules> Sequencer::RulesFor(const catalog::Catalog& catalog
 Position Sequencer::Log(Term term, std::string payload, std::span<const std::string> redefined) {
   const std::lock_guard lock(mutex_);
   Enter(term);
-  const Position position = Propose(std::move(payload));
+  return Redefine(Propose(std::move(payload)), redefined);
+}
+
+Position Sequencer::LogChange(Term term, effect::Entry entry,
+                              std::span<const std::string> redefined) {
+  const std::lock_guard lock(mutex_);
+  Enter(term);
+  if (!stamps_) entry.outcome.clear();
+  return Redefine(Propose(effect::Encode(entry)), redefined);
+}
+
+Position Sequencer::Redefine(Position position, std::span<const std::string> redefined) {
   const std::lock_guard bases(bases_mutex_);
   for (const std::string& ns : redefined) {
     redefined_[ns] = redefined_through_ = position;
@@ -145,6 +154,7 @@ bool Sequencer::Leads(Term term) const {
 
 // A term becomes writable only when all earlier entries are applied, so it starts afresh.
 void Sequencer::Enter(Term term) {
+  stamps_ = replica_.AllMembersRead(kSetVersion7);
   if (Leads(term)) return;
   if (term == 0 || term != replica_.WritableTerm()) throw NotPrimaryError();
   timestamps_.TakeOver(*store_.Current());
@@ -182,7 +192,7 @@ Position Sequencer::Propose(std::string payload) {
     Fail(Code::kBSONObjectTooLarge, "the write would log over {} MiB at once",
          replica::kMaxPayloadBytes >> 20);
   }
-  if (replica_.AllMembersRead(kSetVersion7)) {
+  if (stamps_) {
     if (const replica::MajorityClock& clock = replica_.clock(); clock.known()) {
       stamp_ = stamp_.Next(tail_ != 0 ? tail_ : replica_.applied(), clock.ReachedMillis());
     }
@@ -206,6 +216,8 @@ Verdict Sequencer::Judge(const Basis& basis, const Submission& submission) const
   const Position position = basis.snapshot->position();
   if (floor_ > position) return Verdict::kOutrun;
   if (RedefinedAt(basis.ns) > position) return Verdict::kRedefined;
+  if (stamps_ && basis.set_version < kSetVersion7)
+    return Verdict::kRedefined;  // It has no details.
   for (const Read& read : submission.reads) {
     // One from before a Renew may be older than the overlay, which then cannot vouch for it.
     if (read.position < floor_ || overlay_.FindAfter(read.slot, read.position).batch) {

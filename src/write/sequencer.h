@@ -15,6 +15,7 @@
 
 #include "base/spinning.h"
 #include "catalog/change.h"
+#include "effect/entry.h"
 #include "replica/replica.h"
 #include "store/store.h"
 #include "write/caller.h"
@@ -111,6 +112,8 @@ class Sequencer {
   // Logs an entry that reads no document. Writes to or by `redefined` wait until it is applied,
   // so that their snapshots always hold the definition in force.
   Position Log(Term term, std::string payload, std::span<const std::string> redefined = {});
+  // The same for a catalog change, which is logged without its outcome before set version 7.
+  Position LogChange(Term term, effect::Entry entry, std::span<const std::string> redefined);
 
   // Logs effect::Tick if the clock has left the last entry behind. Throws as Log does.
   void Tick(Term term);
@@ -126,6 +129,7 @@ class Sequencer {
   void Enter(Term term);
   void Trim(Batches& forgotten, size_t added);
   Position Propose(std::string payload);
+  Position Redefine(Position position, std::span<const std::string> redefined);
   void Authorize(const Caller& caller) const;
   Verdict Judge(const Basis& basis, const Submission& submission) const;
   bool HoldsBack(catalog::CollectionId collection, const Feed* own) const;
@@ -146,6 +150,7 @@ class Sequencer {
   Spinning<std::mutex> mutex_;
   Position tail_ = 0;               // Of the last entry logged here.
   Stamp stamp_;                     // Of the last entry in the log.
+  bool stamps_ = false;             // Whether the set has version 7, as of the last Enter.
   Position floor_ = 0;              // The overlay holds every entry after this.
   Position redefined_through_ = 0;  // No user has changed after this.
   Overlay overlay_;

@@ -155,6 +155,7 @@ Transaction::Effects Transaction::Evaluate(std::string_view ns, const Action& ac
     Edit& edit = *proposal.edit;
     for (Claim& claim : edit.claims) effects.claims.emplace_back(edit.id_key, std::move(claim));
     Versions& versions = effects.documents[edit.id_key];
+    versions.details = std::exchange(edit.details, {});
     versions.written_bytes = edit.bytes() + edit.entry_bytes;
     if (before) versions.before.emplace(*before);
     if (edit.kind != effect::Kind::kDelete) versions.after = std::move(edit.document);
@@ -247,10 +248,36 @@ void Transaction::Keep(catalog::CollectionId id, Effects& effects) {
   }
   for (auto& [id_key, versions] : effects.documents) {
     branch_bytes_ += versions.written_bytes;
-    documents[id_key] = std::move(versions);
+    Versions& kept = documents[id_key];
+    KeepDetails(changed.view()->FindCollection(id)->definition(), kept, versions);
+    kept = std::move(versions);
   }
   size_ = size;
   branch_.emplace(std::move(changed));
+}
+
+// A write is superseded by the next to its document, or at once if it undoes all before it.
+void Transaction::KeepDetails(const catalog::Collection& collection, const Versions& earlier,
+                              Versions& later) {
+  later.order = ++last_order_;
+  if (!KeepsDetails()) return std::string().swap(later.details);
+  const auto supersede = [&](const Versions& write, const Versions& other) {
+    const Edit& edit = superseded_[collection.id].emplace_back(
+        Superseded(write.after ? *write.after : *other.after, write.details, write.order));
+    detail_bytes_ += sizeof edit + edit.bytes() - write.details.size();
+  };
+  detail_bytes_ += collection.ns.size() + later.details.size();
+  if (!earlier.details.empty()) supersede(earlier, later);
+  if (Same(ViewOf(later.before), ViewOf(later.after))) {
+    supersede(later, earlier);
+    std::string().swap(later.details);
+  }
+  if (KeepsDetails()) return;
+  superseded_.clear();
+  for (auto& [id, documents] : writes_) {
+    for (auto& [id_key, versions] : documents) std::string().swap(versions.details);
+  }
+  std::string().swap(later.details);
 }
 
 std::optional<Position> Transaction::Commit(const Retry& retry, const Caller* caller,
@@ -274,7 +301,7 @@ std::optional<Position> Transaction::Commit(const Retry& retry, const Caller* ca
     entry_bytes += StageIn(draft, documents, unchanged, operation);
     if (entry_bytes > kMaxAtomicEntryBytes) FailTooLarge();
   }
-  const Sequenced sequenced = Draft::SubmitTogether(drafts);
+  const Sequenced sequenced = Draft::SubmitTogether(drafts, retry.session, retry.txn_number);
   was_outrun_ |= sequenced.verdict == Verdict::kOutrun;
   if (sequenced.verdict == Verdict::kHeldBack) throw HeldBack();
   if (sequenced.verdict != Verdict::kAccepted) return std::nullopt;
@@ -304,10 +331,18 @@ size_t Transaction::StageIn(Draft& draft, const Documents& documents,
         unchanged.push_back(DocumentSlot(id, id_key));
         continue;
       }
-      entry_bytes +=
-          edits.emplace_back(MakeEdit(before, versions.after, *draft.basis().rules)).entry_bytes;
+      Edit& edit = edits.emplace_back(
+          MakeNetEdit(before, versions.after, *draft.basis().rules, versions.details));
+      edit.order = versions.order;
+      entry_bytes += edit.entry_bytes;
     }
     draft.Stage(edits);
+    if (const auto superseded = superseded_.find(id); superseded != superseded_.end()) {
+      for (const Edit& edit : superseded->second) {
+        operation.Tick(1 + static_cast<int64_t>(edit.bytes() / 1024));
+        draft.StageSuperseded(edit);
+      }
+    }
   });
   // Its statements passed at its snapshot, so a duplicate key too comes of what happened since.
   if (error) FailConflict(error->what());

@@ -27,6 +27,9 @@ class Transaction {
   static constexpr size_t kMaxDocuments = 100'000;
   // Of the documents that it leaves, with their index entries.
   static constexpr size_t kMaxWrittenBytes = size_t{128} << 20;
+  // Of the details of its writes, the superseded ones included. Past this, its entry tells only
+  // what became of each document.
+  static constexpr size_t kMaxDetailBytes = size_t{24} << 20;
 
   // Returns once the transaction holds the lock of this slot, or throws.
   using Lock = absl::FunctionRef<void(const std::string& slot)>;
@@ -54,7 +57,8 @@ class Transaction {
   size_t bytes() const {
     const size_t measured = branch_ ? std::min(branch_->bytes(), kMaxMeasuredBytes) : 0;
     return size_.old_bytes + size_.new_bytes + std::max(branch_bytes_, measured) +
-           size_.documents * kDocumentOverheadBytes + size_.key_bytes * kKeyCopies;
+           size_.documents * kDocumentOverheadBytes + size_.key_bytes * kKeyCopies +
+           (KeepsDetails() ? detail_bytes_ : 0);
   }
 
  private:
@@ -69,6 +73,8 @@ class Transaction {
     std::optional<bson::Document> before;  // In the snapshot.
     std::optional<bson::Document> after;
     size_t written_bytes = 0;  // Of `after`, with its index entries.
+    uint32_t order = 0;        // Of the last write to it.
+    std::string details;       // Likewise.
   };
   using Documents = absl::btree_map<std::string, Versions>;  // By _id key.
   struct Size {
@@ -95,6 +101,8 @@ class Transaction {
                  const Documents& documents) const;
   void MoveTo(std::shared_ptr<const store::Snapshot> snapshot);
   void Keep(catalog::CollectionId id, Effects& effects);
+  bool KeepsDetails() const { return detail_bytes_ <= kMaxDetailBytes; }
+  void KeepDetails(const catalog::Collection& collection, const Versions& earlier, Versions& later);
   Position WrittenSince(catalog::CollectionId id, std::string_view id_key) const;
   size_t StageIn(Draft& draft, const Documents& documents, std::vector<std::string>& unchanged,
                  Operation& operation) const;
@@ -107,6 +115,9 @@ class Transaction {
   // Snapshots that hold a collection which is newer than `snapshot_`.
   std::map<catalog::CollectionId, std::shared_ptr<const store::Snapshot>> newer_;
   std::map<catalog::CollectionId, Documents> writes_;
+  std::map<catalog::CollectionId, std::vector<Edit>> superseded_;
+  uint32_t last_order_ = 0;
+  size_t detail_bytes_ = 0;
   Size size_;
   bool was_outrun_ = false;              // Then the drafts of its commit follow.
   size_t branch_bytes_ = 0;              // It keeps every version that was written to it.

@@ -1,0 +1,52 @@
+// A change to one document, on its way to the log.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "effect/details.h"
+#include "effect/entry.h"
+#include "write/pacer.h"
+#include "write/rules.h"
+
+namespace underway::update {
+class Update;
+}
+
+namespace underway::write {
+
+struct Edit {
+  effect::Kind kind = effect::Kind::kInsert;
+  uint32_t order = 0;  // Among the edits of its entry, if that is not the order of staging.
+  std::string id_key;
+  bson::Document document;  // For a delete, only {_id}.
+  uint32_t old_bytes = 0;
+  std::vector<Claim> claims;
+  std::optional<bson::Document> old_fields;  // See effect::Write.
+  std::string patch;                         // Likewise.
+  std::string details;                       // Likewise.
+  size_t entry_bytes = 0;                    // See Rules::Checked.
+  bool repeats_keys = false;                 // Likewise.
+  bool adds_long_key = false;                // Likewise.
+  bool sent = false;  // In a piece. A draft only checks and records its claims.
+
+  // About what it adds to an entry, if it is logged whole.
+  size_t bytes() const { return document.bytes().size() + details.size() + 8; }
+  size_t weight() const { return Weight(bytes() + entry_bytes, 1); }
+};
+
+// From one version of a document to another; it needs one of them. With both, it is a replacement
+// unless the `update` that made it is given. Throws as Rules::Check does.
+Edit MakeEdit(std::optional<bson::View> old, std::optional<bson::Document> document,
+              const Rules& rules, const update::Update* update = nullptr);
+// The same for all of a transaction's writes to a document. It has the details of the last, if
+// those were kept.
+Edit MakeNetEdit(std::optional<bson::View> old, std::optional<bson::Document> document,
+                 const Rules& rules, std::string_view last_details);
+
+// What the log keeps of a write that left `document`, once a later one of its entry has superseded
+// it. For a delete, `document` only gives the _id.
+Edit Superseded(bson::View document, std::string_view details, uint32_t order);
+
+}  // namespace underway::write
