@@ -22,7 +22,7 @@ std::vector<raft::Entry> ReadOwnHistory(Resources& resources, Position first, si
   // A segment joins the history before it leaves the log, so none is missed in this order.
   if (entries.empty()) entries = resources.history.Read(first);
   if (entries.empty()) {
-    Fail(Code{286}, "the history no longer reaches back to entry {}", first);
+    Fail(Code::kChangeStreamHistoryLost, "the history no longer reaches back to entry {}", first);
   }
   return entries;
 }
@@ -77,7 +77,8 @@ std::vector<raft::Entry> HistoryReader::Fetch(Position first, size_t max_bytes, 
       if (!member.reachable) Fail(Code::kHostUnreachable, "it is unreachable");
       ask(std::make_unique<RemoteCheckpoints>(handshake_.Dial(member.id, Lane::kCopy)));
     } catch (const Error& error) {
-      if (error.code() == Code{286} || error.code() == Code::kDataCorruptionDetected) {
+      if (error.code() == Code::kChangeStreamHistoryLost ||
+          error.code() == Code::kDataCorruptionDetected) {
         continue;
       }
       failure = Error(Code::kHostUnreachable,

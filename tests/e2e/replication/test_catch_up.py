@@ -277,12 +277,16 @@ def test_damage_deep_in_the_log_is_repaired_when_it_is_read(make_set):
     late = members.followers()[0]
     late.kill()
     write_padding(members, 80)
+    damaged = {}
     for member in members.running():
         member.stop()
-        overwrite(segments(member)[0], 20 << 20)
+        damaged[member] = segments(member)[0]
+        overwrite(damaged[member], 20 << 20)
     members.start()
     members.wait_until_caught_up()
-    assert any("starting again to repair damage" in member.log() for member in members.members)
+    (finder, *_) = (each for each in members.members if "the log will begin after" in each.log())
+    wait_until(lambda: damaged[finder] not in segments(finder), "the damage to leave the log")
+    assert not any("starting again" in member.log() for member in members.members)
     assert late.client.shop.padding.find_one() == members.client.shop.padding.find_one()
 
 

@@ -84,7 +84,7 @@ TEST(ReadHistory, AMemberThatCopiedAStoreFetchesItAndSaysLostOnlyIfAllDo) {
     set.ExpectConverged();
     Eventually([&] { return fs::is_empty(set[other].options.directory / "log" / "history"); });
   }
-  Eventually([&] { return FailureOfFirstRead(set[0]) == Code{286}; });
+  Eventually([&] { return FailureOfFirstRead(set[0]) == Code::kChangeStreamHistoryLost; });
 }
 
 TEST(ReadHistory, TheHistoryGivesItsRoomBackBeforeWritesAreRefused) {
@@ -98,7 +98,7 @@ TEST(ReadHistory, TheHistoryGivesItsRoomBackBeforeWritesAreRefused) {
   EXPECT_EQ(FailureOfFirstRead(set[0]), std::nullopt);
   free = 200 << 20;
   Eventually([&] { return fs::is_empty(set[0].options.directory / "log" / "history"); });
-  EXPECT_EQ(FailureOfFirstRead(set[0]), Code{286});
+  EXPECT_EQ(FailureOfFirstRead(set[0]), Code::kChangeStreamHistoryLost);
   EXPECT_FALSE(set[0].replica->RefusalToGrow());
 }
 
