@@ -1,0 +1,43 @@
+# Running CI side by side
+
+## The problem
+
+At 0.5.2, CI took 61 minutes on 32 cores. Its stages ran in series, and eight end-to-end workers kept about three cores busy. A clone in another folder missed
+the compiler's cache, and clang-tidy had none.
+
+## The roofline
+
+These are from one run of `9bdaf48` on 32 cores that other work kept at a load average of 70 to 130. The elapsed times are therefore too long, and the processor times somewhat so.
+
+| Stage | Elapsed, minutes | Processor, minutes |
+|---|--:|--:|
+| `make test` | 7.9 | 54 |
+| Known issues, clients and the package | 2.8 | 5 |
+| ASan: build; unit; end-to-end | 15.4; 5.8; 7.1 | 95; 36; 74 |
+| TSan: build; unit; end-to-end | 9.9; 10.2; 3.9 | 55; 85; 45 |
+| Timed tests on the three builds | 0.8 | 2 |
+
+The tests need 300 minutes of processor time, which is 9.4 minutes of every core. The two sanitizer builds add 4.7 minutes of every core when nothing is cached. The release
+build, the older binary and clang-tidy come on top of that, and this run did not time them cold.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What runs the graph | A short Python program, which stops the other stages at a failure and records processor time | `make -j`, on paper: after a failure it waits for running jobs |
+| How full the machine gets | Two chains of heavy tests, by estimate about 60% of the cores | Three at once (`9bdaf48`). The elections of real members allow only 0.8 s of silence |
+| Where compilers run beside tests | In the idle class, on three quarters of the cores | On every core, on paper: members' jobs are in the idle class too, and would share with them |
+| Tests with short limits | They run last, alone | Cores of their own, on paper: they would still share the disk's syncs |
+| Where test data lies | On the disk | In memory, on paper: the release tests write 50 GB, but real syncs and cold reads are part of what they test |
+| What names a pass of clang-tidy | The contents of every included file, the flags, the settings and the version | The preprocessed text, on paper: it lacks `NOLINT` comments and macros |
+
+pytest-xdist hands out equal slices, so a list that is merely sorted by length would give every long test to one worker. The long tests are dealt out to the slices instead.
+
+## Tests that failed now and then
+
+- **A rotten table was not noticed**, in 9 of 80 runs under load. After a restart, a member rewrites its flushed table at its first write, and an idle set had begun to write
+  each second. The test now damages the table before the start, and the three tests that share that step passed 90 of 90 runs. Two guesses were wrong first: that the stop had skipped its flush,
+  and that a large insert was still in pieces.
+- **A unit test never ended**, which was [a real bug](../bugs/kb780-output-of-a-given-up-compaction.md).
+- **A new leader fell silent for 0.8 s** under TSan, once, with the machine about three times oversubscribed. Another was elected, and a fixture's `createUser` failed. Starvation
+  is the likely cause, but was not shown. Many tests assume that no such election happens, which is why the graph leaves cores free.
