@@ -3,6 +3,7 @@
 #include "expr/utf8.h"
 #include "query/find.h"
 #include "update/stored.h"
+#include "update/timestamps.h"
 
 namespace underway::write {
 
@@ -48,6 +49,7 @@ Proposal Action::Propose(bson::View old, const filter::MatchDetails& details,
   Proposal proposal{.result = {.matched = 1}};
   std::optional<bson::Document> document;
   if (update_) document = update_->Apply(old, details);
+  if (document && FillsTimestamps()) update::FillEmptyTimestamps(*document);
   if (statement_.image != Image::kNone) {
     const bool after = document && statement_.image == Image::kAfter;
     proposal.result.image = after ? *document : bson::Document(old);
@@ -60,10 +62,15 @@ Proposal Action::Propose(bson::View old, const filter::MatchDetails& details,
   return proposal;
 }
 
+bool Action::FillsTimestamps() const {
+  return !statement_.keeps_empty_timestamps && (!update_ || update_->IsReplacement());
+}
+
 Proposal Action::Create(const Rules& rules) const {
-  Edit edit =
-      MakeEdit(std::nullopt,
-               update_ ? update_->Upsert(filter_) : update::ForInsert(statement_.document), rules);
+  bson::Document document =
+      update_ ? update_->Upsert(filter_) : update::ForInsert(statement_.document);
+  if (FillsTimestamps()) update::FillEmptyTimestamps(document);
+  Edit edit = MakeEdit(std::nullopt, std::move(document), rules);
   StatementResult result{.matched = update_ ? 0 : 1};
   if (update_) result.upserted_id = bson::OwnedValue(edit.document.view().front().value);
   if (statement_.image == Image::kAfter) result.image = edit.document;

@@ -40,6 +40,8 @@ class Action {
  private:
   Proposal Propose(bson::View old, const filter::MatchDetails& details, const Rules& rules) const;
 
+  bool FillsTimestamps() const;
+
   Verb verb_;
   const Statement& statement_;
   filter::Filter filter_;
