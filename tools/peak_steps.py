@@ -71,14 +71,16 @@ class Steps:
             "--seconds": self.seconds(step),
             "--job": JOBS.get(step, "none"),
             "--after": {"kill": 15, "migrate": 10}.get(step, 0),
-            "--sessions": 1024 if step == "peak" else 4096,
+            "--sessions": 1024,
         }
         if options.multiplex:
             flags |= {"--multiplex": options.multiplex, "--sessions": 4096}
         if step == "flood":
             flags |= {"--write-share": 1, "--sessions": 3000}
         elif step != "peak":
-            flags["--rate"] = self.rate // 2 if step in ("half", "large") else self.rate
+            rate = self.rate // 2 if step in ("half", "large") else self.rate
+            # Enough for writes to go on through a stall of over 30 ms.
+            flags |= {"--rate": rate, "--sessions": min(4096, max(64, rate // 40))}
         words = [
             str(options.generator),
             "bench",
