@@ -29,7 +29,7 @@ struct Record {
 
   uint64_t hash;
   uint64_t place;  // Of the document in the scan.
-  std::string_view id_key;
+  std::string_view payload;
 };
 
 void CollectValues(Value value, std::span<const std::string_view> path, std::vector<Value>& found) {
@@ -77,11 +77,15 @@ class JoinTable::Selection : public query::Stream {
       std::ranges::pop_heap(heap_, std::greater(), &Run::place);
       Run run = std::move(heap_.back());
       heap_.pop_back();
-      const auto [place, id_key] = std::move(run.found.back());
+      auto [place, payload] = std::move(run.found.back());
       run.found.pop_back();
       Refill(std::move(run), op);
       if (std::exchange(latest_, place) == place) continue;
-      CHECK(table_.collection_->FindById(id_key, document_));
+      if (table_.collection_ == nullptr) {
+        op.Tick(1 + std::ssize(payload) / 4096);
+        return (held_ = bson::Document(std::move(payload))).view();
+      }
+      CHECK(table_.collection_->FindById(payload, document_));
       op.Tick(1 + std::ssize(document_.bytes()) / 4096);
       return document_.document();
     }
@@ -106,7 +110,7 @@ class JoinTable::Selection : public query::Stream {
       const std::string block = table_.ReadBlock(run.next_block++);
       for (Reader reader(block); !reader.done();) {
         const Record record = Record::Take(reader);
-        if (record.hash == run.hash) run.found.emplace_back(record.place, record.id_key);
+        if (record.hash == run.hash) run.found.emplace_back(record.place, record.payload);
       }
       std::ranges::reverse(run.found);
     }
@@ -119,6 +123,7 @@ class JoinTable::Selection : public query::Stream {
   std::vector<Run> heap_;
   std::optional<uint64_t> latest_;
   store::Record document_;
+  bson::Document held_;
 };
 
 std::unique_ptr<JoinTable> JoinTable::Build(const std::shared_ptr<const store::Snapshot>& snapshot,
@@ -130,20 +135,27 @@ std::unique_ptr<JoinTable> JoinTable::Build(const std::shared_ptr<const store::S
   const bson::Document natural = bson::Builder().Add("$natural", 1).Finish();
   query::Query scan{.fields = &fields};
   scan.hint = natural.view().AsDocument();  // A covering index has another order.
-  const auto documents = query::Open(snapshot, ns, scan);
+  return Build(*query::Open(snapshot, ns, scan), snapshot->Find(ns), path, options, op);
+}
+
+std::unique_ptr<JoinTable> JoinTable::Build(query::Stream& documents,
+                                            const store::CollectionView* collection,
+                                            std::string_view path,
+                                            const query::SortOptions& options, Operation& op) {
   query::Sorter sorter(0, options);
   std::string record;
   std::string boxed;
   try {
-    for (uint64_t place = 0; const std::optional<View> document = documents->Next(op); ++place) {
-      const std::string id_key = bson::Key((*document)["_id"]);
+    for (uint64_t place = 0; const std::optional<View> document = documents.Next(op); ++place) {
+      const std::string payload =
+          collection != nullptr ? bson::Key((*document)["_id"]) : std::string(document->bytes());
       // These are the values that a filter's equality tries.
       filter::PathWalk(filter::Leaf::kElementsAndWhole, [&](Value value) {
         const uint64_t hash = HashOf(expr::OrNull(value));
         record.clear();
         PutFixed(record, hash);
         PutVarint(record, place);
-        PutBytes(record, id_key);
+        PutBytes(record, payload);
         std::string key(record, 0, sizeof hash);
         std::ranges::reverse(key);
         boxed.clear();
@@ -158,7 +170,7 @@ std::unique_ptr<JoinTable> JoinTable::Build(const std::shared_ptr<const store::S
     return nullptr;
   }
   auto table = std::make_unique<JoinTable>();
-  table->collection_ = snapshot->Find(ns);
+  table->collection_ = collection;
   while (const std::optional<View> sorted = sorter.Next(op))
     table->Append(sorted->front().value.AsBinary(), options);
   return table;

@@ -1,5 +1,6 @@
 // The `_id`s of a collection's documents, in the order of the hash of one field, for a $lookup that
-// no index serves. It moves to disk when it outgrows its memory.
+// no index serves. It moves to disk when it outgrows its memory. Of a view it holds whole
+// documents.
 //
 // Invariant: the candidates for some values include every document whose field equals one of them,
 // each once and in natural order. The caller still applies its filter.
@@ -32,6 +33,11 @@ class JoinTable {
                                           std::string_view ns, std::string_view path,
                                           const query::SortOptions& options, Operation& op);
 
+  static std::unique_ptr<JoinTable> OfView(query::Stream& documents, std::string_view path,
+                                           const query::SortOptions& options, Operation& op) {
+    return Build(documents, nullptr, path, options, op);
+  }
+
   // The stream borrows the table.
   std::unique_ptr<query::Stream> Candidates(std::span<const bson::Value> values) const;
 
@@ -44,11 +50,15 @@ class JoinTable {
     uint64_t offset;  // In the file, which `unwritten_` continues.
   };
 
+  static std::unique_ptr<JoinTable> Build(query::Stream& documents,
+                                          const store::CollectionView* collection,
+                                          std::string_view path, const query::SortOptions& options,
+                                          Operation& op);
   void Append(std::string_view record, const query::SortOptions& options);
   uint64_t written() const { return file_ ? file_->size() : 0; }
   std::string ReadBlock(size_t block) const;
 
-  const store::CollectionView* collection_ = nullptr;
+  const store::CollectionView* collection_ = nullptr;  // Null if it holds documents.
   std::vector<Block> blocks_;
   std::optional<query::TemporaryFile> file_;
   std::string unwritten_;

@@ -8,6 +8,7 @@
 
 #include "aggregate/join_table.h"
 #include "aggregate/stage.h"
+#include "aggregate/views.h"
 #include "base/error.h"
 #include "bson/builder.h"
 #include "expr/arena.h"
@@ -79,6 +80,11 @@ void AddEqualsAny(bson::Builder& filter, std::string_view path, const std::vecto
   }
 }
 
+bool IsRepeatable(View stages) {
+  return stages.bytes().find("$rand") == std::string_view::npos &&
+         stages.bytes().find("$sample") == std::string_view::npos;
+}
+
 class Lookup : public Stage {
  public:
   Lookup(View spec, Environment environment) : environment_(std::move(environment)) {
@@ -91,8 +97,8 @@ class Lookup : public Stage {
     if (!spec["let"].missing() && spec["pipeline"].missing()) {
       Fail(Code::kFailedToParse, "'let' of $lookup needs 'pipeline'");
     }
-    repeatable_ = stages_.bytes().find("$rand") == std::string_view::npos &&
-                  stages_.bytes().find("$sample") == std::string_view::npos;
+    repeatable_ = IsRepeatable(stages_);
+    if (environment_.snapshot) NoteIfView(*environment_.snapshot);
     OpenNested(from_, StagesFor({}), Inner());  // Checks the stages.
     if (!foreign_.empty()) join_paths_.emplace_back(foreign_);
     // The variables have no values yet.
@@ -181,6 +187,24 @@ class Lookup : public Stage {
     }
   }
 
+  void NoteIfView(const store::Snapshot& snapshot) {
+    const std::string ns = fmt::format("{}.{}", environment_.database, from_);
+    if (snapshot.catalog().views.Find(ns) == nullptr) return;
+    const Resolved view = ResolveView(snapshot.catalog(), ns, {});
+    const store::CollectionView* collection = snapshot.Find(view.ns);
+    view_budget_ = collection != nullptr ? collection->count() : 0;
+    if (IsRepeatable(view.stages)) return;
+    repeatable_ = false;
+    view_budget_ = INT64_MAX;
+  }
+
+  // An index may serve only a view's own filter, so there the work of all joins is added up.
+  bool EndsScan(const Nested& join) {
+    if (!view_budget_) return join.IsNaturalScan();
+    *view_budget_ -= std::max(join.stats().keys_examined, join.stats().documents_examined);
+    return *view_budget_ <= 0;
+  }
+
   bson::Document StagesFor(const std::vector<Value>& values) const {
     bson::Builder stages;
     auto stage = stages_.begin();
@@ -231,6 +255,16 @@ class Lookup : public Stage {
     }
     if (first_probes_.empty()) first_probes_ = probes;
     if (hashed_path_.empty()) return;
+    if (view_budget_) {
+      const bson::Document natural = bson::Builder().Add("$natural", 1).Finish();
+      const auto view = OpenNested(from_, {}, environment_, natural.view().AsDocument());
+      try {
+        table_ = JoinTable::OfView(*view, hashed_path_, environment_.sort_options, op);
+      } catch (const Error&) {
+        op.Check();  // The view may fail only on documents that no join needs.
+      }
+      return;
+    }
     table_ =
         JoinTable::Build(environment_.snapshot, fmt::format("{}.{}", environment_.database, from_),
                          hashed_path_, environment_.sort_options, op);
@@ -298,7 +332,7 @@ class Lookup : public Stage {
     while (parts_ == nullptr || matches.size() < kPartBytes) {
       const std::optional<View> match = join_->Next(op);
       if (!match) {
-        scans_ += join_->IsNaturalScan() ? 1 : 0;
+        scans_ += EndsScan(*join_) ? 1 : 0;
         join_.reset();
         break;
       }
@@ -341,8 +375,9 @@ class Lookup : public Stage {
   absl::flat_hash_map<std::string, bson::Document> cache_;
   size_t cached_bytes_ = 0;
   int64_t scans_ = 0;
-  std::vector<Probe> first_probes_;  // of an early input
-  std::string hashed_path_;          // set once, even if the table then does not fit
+  std::optional<int64_t> view_budget_;  // What joins may yet examine before a view is hashed.
+  std::vector<Probe> first_probes_;     // of an early input
+  std::string hashed_path_;             // set once, even if the table then does not fit
   std::unique_ptr<JoinTable> table_;
 
   ArrayParts* parts_ = nullptr;                  // null if the next stage needs all matches at once

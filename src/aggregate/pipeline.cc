@@ -9,10 +9,12 @@
 #include "aggregate/rewrite.h"
 #include "aggregate/shorthands.h"
 #include "aggregate/stage.h"
+#include "aggregate/views.h"
 #include "base/error.h"
 #include "bson/builder.h"
 #include "expr/arena.h"
 #include "filter/filter.h"
+#include "store/snapshot.h"
 
 namespace underway::aggregate {
 namespace {
@@ -22,9 +24,7 @@ using bson::Value;
 using bson::View;
 using Specs = std::span<const Element>;
 
-// Both bound the depth of the stack. The stages of all of a command's pipelines count together.
-constexpr size_t kMaxStages = 1000;
-constexpr size_t kMaxNestedPipelines = 20;
+constexpr size_t kMaxNestedPipelines = 20;  // It bounds the depth of the stack.
 
 // Whether a stage gives one document for each that it takes, so that $skip and $limit commute.
 bool IsOneToOne(std::string_view name) {
@@ -51,30 +51,6 @@ int64_t MostTaken(Specs following) {
     if (name == "$limit") return needed;
   }
   return 0;
-}
-
-// A facet counts as at least one. What is malformed is refused later, when it is parsed.
-size_t CountStages(Value stages) {
-  size_t count = 0;
-  for (const auto& [index, stage] : stages.is(bson::Type::kArray) ? stages.AsView() : View()) {
-    const Element first = stage.is(bson::Type::kDocument) ? stage.AsView().front() : Element();
-    const View options = first.value.is(bson::Type::kDocument) ? first.value.AsView() : View();
-    count += ExpandedCount(first.name);
-    if (first.name == "$lookup" || first.name == "$unionWith") {
-      count += CountStages(options["pipeline"]);
-    } else if (first.name == "$facet") {
-      for (const Element& facet : options) count += std::max<size_t>(CountStages(facet.value), 1);
-    }
-  }
-  return count;
-}
-
-View Limited(View stages) {
-  if (CountStages(stages.AsArray()) > kMaxStages) {
-    Fail(Code{7749501}, "a pipeline may have at most {} stages, with those of its facets and joins",
-         kMaxStages);
-  }
-  return stages;
 }
 
 class Chain : public Nested {
@@ -143,6 +119,7 @@ class Chain : public Nested {
   int64_t DocumentsNeeded() const override { return MostTaken(Rest()); }
   bool IgnoresOrder() const override { return ignores_order_; }
   bool IsNaturalScan() const override { return plan_ != nullptr && plan_->IsNaturalScan(); }
+  query::Stats stats() const override { return plan_ != nullptr ? plan_->stats() : query::Stats(); }
 
  private:
   Specs Rest() const { return Specs(specs_).subspan(taken_); }
@@ -227,6 +204,18 @@ Environment Outermost(std::shared_ptr<const store::Snapshot> snapshot, const Opt
           .sort_options = options.sort_options};
 }
 
+std::unique_ptr<Chain> OpenChain(std::string ns, View stages, Environment environment, Value hint,
+                                 std::span<const std::string> join_paths = {}) {
+  if (const catalog::Catalog& catalog = environment.snapshot->catalog(); catalog.views.Find(ns)) {
+    Resolved resolved = ResolveView(catalog, ns, stages);
+    return OpenChain(std::move(resolved.ns), resolved.stages, std::move(environment), hint,
+                     join_paths);
+  }
+  auto chain = std::make_unique<Chain>(stages, std::move(environment));
+  chain->ReadCollection(std::move(ns), hint, join_paths);
+  return chain;
+}
+
 }  // namespace
 
 std::unique_ptr<Nested> OpenNested(std::string_view collection, View stages,
@@ -241,9 +230,8 @@ std::unique_ptr<Nested> OpenNested(std::string_view collection, View stages,
   } else if (collection.empty() || collection.find('\0') != collection.npos) {
     Fail(Code::kInvalidNamespace, "'{}' is not the name of a collection", collection);
   }
-  auto chain = std::make_unique<Chain>(stages, environment);
-  chain->ReadCollection(fmt::format("{}.{}", environment.database, collection), hint, join_paths);
-  return chain;
+  return OpenChain(fmt::format("{}.{}", environment.database, collection), stages, environment,
+                   hint, join_paths);
 }
 
 std::unique_ptr<Nested> OverNested(std::unique_ptr<query::Stream> source, View stages,
@@ -255,14 +243,14 @@ std::unique_ptr<Nested> OverNested(std::unique_ptr<query::Stream> source, View s
 
 std::unique_ptr<Pipeline> Open(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                                View stages, const Options& options) {
-  auto chain = std::make_unique<Chain>(Limited(stages), Outermost(std::move(snapshot), options));
-  chain->ReadCollection(std::string(ns), options.hint);
-  return chain;
+  CheckExpansion(snapshot->catalog(), ns, stages);
+  return OpenChain(std::string(ns), stages, Outermost(std::move(snapshot), options), options.hint);
 }
 
 std::unique_ptr<Pipeline> Over(std::unique_ptr<query::Stream> source, View stages,
                                const Options& options) {
-  return OverNested(std::move(source), Limited(stages), Outermost(nullptr, options));
+  CheckExpansion({}, "", stages);
+  return OverNested(std::move(source), stages, Outermost(nullptr, options));
 }
 
 }  // namespace underway::aggregate

@@ -99,6 +99,7 @@ class Nested : public Pipeline {
   // As for a Stage, and for a query::Plan.
   virtual bool IgnoresOrder() const = 0;
   virtual bool IsNaturalScan() const = 0;
+  virtual query::Stats stats() const = 0;
 };
 
 // `collection` is empty if the stages begin with $documents.

@@ -8,6 +8,7 @@
   X(InternalError, 1) \
   X(BadValue, 2) \
   X(NoSuchKey, 4) \
+  X(GraphContainsCycle, 5) \
   X(HostUnreachable, 6) \
   X(HostNotFound, 7) \
   X(FailedToParse, 9) \
@@ -55,9 +56,12 @@
   X(WriteConflict, 112) \
   X(CommandNotSupported, 115) \
   X(ConflictingOperationInProgress, 117) \
+  X(DocumentValidationFailure, 121) \
   X(ReadConcernMajorityNotAvailableYet, 134) \
   X(CursorInUse, 143) \
   X(ExceededMemoryLimit, 146) \
+  X(ViewDepthLimitExceeded, 165) \
+  X(CommandNotSupportedOnView, 166) \
   X(InvalidPipelineOperator, 168) \
   X(CannotIndexParallelArrays, 171) \
   X(QueryPlanKilled, 175) \

@@ -51,6 +51,19 @@ void CheckNewName(std::string_view ns) {
   }
 }
 
+// Every member keeps these, and the leader keeps validators parsed, at up to 30 times their size.
+void CheckRoomForDefinition(const Catalog& catalog, std::string_view ns, bson::View definition) {
+  constexpr size_t kMaxBytes = 16 << 20;
+  size_t bytes = definition.bytes().size();
+  for (const auto& [name, collection] : catalog.collections) {
+    if (name != ns) bytes += collection->validation["validator"].bytes().size();
+  }
+  for (const auto& [name, view] : catalog.views) bytes += name != ns ? view.bytes().size() : 0;
+  if (bytes <= kMaxBytes) return;
+  Fail(Code::kIllegalOperation, "the validators and views of a set may take {} MiB in all",
+       kMaxBytes >> 20);
+}
+
 }  // namespace
 
 void Admit(const Catalog& catalog, const Change& change) {
@@ -59,6 +72,16 @@ void Admit(const Catalog& catalog, const Change& change) {
         if constexpr (std::is_same_v<Kind, CreateCollection> || std::is_same_v<Kind, StartBuild> ||
                       std::is_same_v<Kind, ReplaceIndex>) {
           if (catalog.Find(kind.ns) == nullptr) CheckNewName(kind.ns);
+        }
+        if constexpr (std::is_same_v<Kind, RenameCollection>) CheckNewName(kind.to);
+        if constexpr (std::is_same_v<Kind, SetView>) {
+          CheckNewName(kind.ns);
+          CheckRoomForDefinition(catalog, kind.ns, kind.definition);
+        }
+        if constexpr (requires { kind.validation; }) {
+          const bson::Value validator =
+              kind.validation ? (*kind.validation)["validator"] : bson::Value();
+          if (!validator.missing()) CheckRoomForDefinition(catalog, kind.ns, validator.AsView());
         }
         if constexpr (requires(const Collection& c) { Check(c, kind); }) {
           if (const Collection* collection = catalog.Find(kind.ns)) Check(*collection, kind);

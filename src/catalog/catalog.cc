@@ -67,6 +67,20 @@ const Collection* Catalog::Find(std::string_view ns) const {
   return found == nullptr ? nullptr : found->get();
 }
 
+std::vector<std::string> Catalog::ViewNames(std::string_view ns_prefix) const {
+  std::vector<std::string> names;
+  for (auto view = views.lower_bound(ns_prefix);
+       view != views.end() && view->first.starts_with(ns_prefix); ++view) {
+    names.push_back(view->first);
+  }
+  return names;
+}
+
+void Catalog::RefuseView(std::string_view ns) const {
+  if (views.Find(ns) == nullptr) return;
+  Fail(Code::kCommandNotSupportedOnView, "Namespace {} is a view, not a collection", ns);
+}
+
 const Job* Catalog::FindJob(JobId id) const { return jobs.Find(id); }
 
 uint64_t Catalog::Verifications(const MemberId& member) const {

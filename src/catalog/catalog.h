@@ -1,4 +1,4 @@
-// The replicated catalog: collections, indexes, jobs and users.
+// The replicated catalog: collections, indexes, views, jobs and users.
 //
 // Invariant: it is a pure function of the log, so every member holds the same catalog at the same
 // position. What a member has built so far is not here but in its own store::Layout.
@@ -28,6 +28,7 @@ using JobId = uint64_t;
 inline constexpr int kNewestFormat = 2;
 inline constexpr size_t kMaxIndexesPerCollection = 63;  // Besides _id.
 inline constexpr size_t kMaxCollections = 10'000;
+inline constexpr size_t kMaxViews = 10'000;
 inline constexpr size_t kFinishedJobsKept = 100;
 
 struct Format {
@@ -81,6 +82,8 @@ struct Collection {
   // of one until it has the index that now bears the name. None is built.
   std::vector<Index> retired;
   bool keeps_images = false;  // Whether the log holds the document that each write replaces.
+  // Any of `validator`, `validationLevel` and `validationAction`, as clients list them.
+  bson::Document validation;
 
   const Index* FindIndex(std::string_view name) const;
   // The uncommitted index that is to take the name over.
@@ -125,8 +128,10 @@ struct Catalog {
   Collections collections;  // By ns. Only Put and Erase change it.
   PersistentMap<JobId, Job> jobs;
   PersistentMap<std::string, bson::Document> users;  // By "database.name". Opaque here.
-  Format default_format;                             // Of new collections.
-  std::map<MemberId, uint64_t> verifications;        // How often each member has been verified.
+  PersistentMap<std::string, bson::Document>
+      views;              // {viewOn, pipeline}, by an ns that no collection has.
+  Format default_format;  // Of new collections.
+  std::map<MemberId, uint64_t> verifications;  // How often each member has been verified.
   uint64_t next_id = 1;
   // These three follow from the collections.
   Collections retiring;         // Those with retired indexes.
@@ -137,7 +142,9 @@ struct Catalog {
   void Erase(const std::string& ns);
 
   const Collection* Find(std::string_view ns) const;
-  const Job* FindJob(JobId id) const;  // Null for one that finished long ago.
+  std::vector<std::string> ViewNames(std::string_view ns_prefix) const;
+  void RefuseView(std::string_view ns) const;  // Throws kCommandNotSupportedOnView.
+  const Job* FindJob(JobId id) const;          // Null for one that finished long ago.
   uint64_t Verifications(const MemberId& member) const;
 };
 
@@ -146,7 +153,7 @@ std::string Encode(const Catalog& catalog);
 Catalog Decode(std::string_view bytes);
 
 // The same in parts, so that storing a change costs only as much as the change. Each collection,
-// job and user is a part, and the rest is the head, which Decode reads too.
+// view, job and user is a part, and the rest is the head, which Decode reads too.
 std::string EncodeHead(const Catalog& catalog);
 bool IsHead(std::string_view bytes);
 using PartSink = std::function<void(const std::string& key, std::optional<std::string_view> bytes)>;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bson/builder.h"
 #include "bson/compare.h"
 #include "bson/json.h"
 
@@ -72,6 +73,19 @@ void RetireReplaced(Collection& collection) {
   }
 }
 
+// Takes each option from the first source that has it. An empty validator stands for none.
+bson::Document Validation(std::initializer_list<bson::View> sources) {
+  bson::Builder options;
+  for (const std::string_view name : {"validator", "validationLevel", "validationAction"}) {
+    const auto* source =
+        std::ranges::find_if(sources, [name](bson::View each) { return !each[name].missing(); });
+    if (source != sources.end() && !(*source)[name].Identical(bson::View().AsDocument())) {
+      options.Add(name, (*source)[name]);
+    }
+  }
+  return options.Finish();
+}
+
 int64_t CheckRate(int64_t docs_per_second) {
   if (docs_per_second < 0) Fail(Code::kBadValue, "docsPerSecond cannot be negative");
   return docs_per_second;
@@ -87,24 +101,67 @@ class Editor {
 
   void operator()(const CreateCollection& change) {
     const Collection* existing = catalog_.Find(change.ns);
+    const bson::Document validation = Validation({change.validation.value_or(bson::Document())});
     if (existing == nullptr) {
-      Create(change.ns, change.format.value_or(catalog_.default_format));
-      (*this)(SetOptions{change.ns, change.keeps_images});
+      Create({.ns = change.ns,
+              .format = change.format.value_or(catalog_.default_format),
+              .keeps_images = change.keeps_images.value_or(false),
+              .validation = validation});
     } else if (change.format && *change.format != existing->format) {
       Fail(Code::kNamespaceExists, "{} exists in another storage format", change.ns);
-    } else if (change.keeps_images && *change.keeps_images != existing->keeps_images) {
+    } else if ((change.keeps_images && *change.keeps_images != existing->keeps_images) ||
+               (change.validation && validation != existing->validation)) {
       Fail(Code::kNamespaceExists, "{} exists with other options", change.ns);
     }
   }
 
   void operator()(const SetOptions& change) {
+    static const bson::Document kDefaults =
+        bson::FromJson(R"({"validationLevel": "strict", "validationAction": "error"})");
+    const Collection& old = Get(change.ns);
+    Collection collection = old;
+    collection.keeps_images = change.keeps_images.value_or(old.keeps_images);
+    if (change.validation) {
+      collection.validation = Validation({*change.validation, old.validation, kDefaults});
+    }
+    if (collection.keeps_images != old.keeps_images || collection.validation != old.validation) {
+      Put(std::move(collection));
+    }
+  }
+
+  void operator()(const SetView& change) {
+    const bson::Document* old = catalog_.views.Find(change.ns);
+    if (old != nullptr && *old == change.definition) return;
+    if (!change.expected) {
+      CheckUnused(change.ns);
+      if (catalog_.views.size() == kMaxViews) {
+        Fail(Code::kIllegalOperation, "a set holds at most {} views", kMaxViews);
+      }
+    } else if (old == nullptr || *old != *change.expected) {
+      Fail(Code::kConflictingOperationInProgress, "the view {} has just been changed", change.ns);
+    }
+    catalog_.views.Put(change.ns, change.definition);
+    result.changed = true;
+  }
+
+  void operator()(const RenameCollection& change) {
     Collection collection = Get(change.ns);
-    if (!change.keeps_images || *change.keeps_images == collection.keeps_images) return;
-    collection.keeps_images = *change.keeps_images;
+    if (change.to == change.ns)
+      Fail(Code::kIllegalOperation, "Can't rename a collection to itself");
+    if (change.drop_target && catalog_.Find(change.to)) (*this)(DropCollection{change.to});
+    CheckUnused(change.to);
+    for (const auto& [id, job] : PersistentMap(catalog_.jobs)) {
+      if (job.collection == collection.id) GetJob(id).ns = change.to;
+    }
+    catalog_.Erase(std::exchange(collection.ns, change.to));
     Put(std::move(collection));
   }
 
   void operator()(const DropCollection& change) {
+    if (catalog_.views.Find(change.ns)) {
+      catalog_.views.Erase(change.ns);
+      result.changed = true;
+    }
     const Collection* collection = catalog_.Find(change.ns);
     if (collection == nullptr) return;
     std::set<JobId> jobs = {collection->migration};
@@ -119,6 +176,7 @@ class Editor {
 
   void operator()(const DropDatabase& change) {
     const std::string prefix = change.name + ".";
+    for (const std::string& view : catalog_.ViewNames(prefix)) (*this)(DropCollection{view});
     for (;;) {
       const auto next = catalog_.collections.lower_bound(prefix);
       if (next == catalog_.collections.end() || !next->first.starts_with(prefix)) return;
@@ -127,6 +185,7 @@ class Editor {
   }
 
   void operator()(const StartBuild& change) {
+    catalog_.RefuseView(change.ns);
     (*this)(CreateCollection{change.ns});
     Collection collection = Get(change.ns);
     Job* started = nullptr;
@@ -364,6 +423,7 @@ class Editor {
 
  private:
   const Collection& Get(const std::string& ns) const {
+    catalog_.RefuseView(ns);
     const Collection* collection = catalog_.Find(ns);
     if (collection == nullptr) Fail(Code::kNamespaceNotFound, "ns not found: {}", ns);
     return *collection;
@@ -411,13 +471,22 @@ class Editor {
         {.id = catalog_.next_id++, .spec = spec, .job = job.id, .changed_ms = wall_ms_});
   }
 
-  void Create(const std::string& ns, const Format& format) {
+  void CheckUnused(const std::string& ns) const {
     CheckNamespace(ns);
-    CheckFormat(format);
+    if (catalog_.Find(ns) || catalog_.views.Find(ns)) {
+      Fail(Code::kNamespaceExists, "target namespace exists: {}", ns);
+    }
+  }
+
+  void Create(Collection collection) {
+    CheckUnused(collection.ns);
+    CheckFormat(collection.format);
     if (catalog_.collections.size() == kMaxCollections) {
       Fail(Code::kIllegalOperation, "a set holds at most {} collections", kMaxCollections);
     }
-    Put({.id = catalog_.next_id++, .ns = ns, .format = format, .created_ms = wall_ms_});
+    collection.id = catalog_.next_id++;
+    collection.created_ms = wall_ms_;
+    Put(std::move(collection));
     result.created_collection = true;
   }
 

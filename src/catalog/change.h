@@ -15,7 +15,9 @@ struct CreateCollection {
   std::string ns;
   std::optional<Format> format;  // Else the catalog's default.
   std::optional<bool> keeps_images;
+  std::optional<bson::Document> validation;
 };
+// Or a view.
 struct DropCollection {
   std::string ns;
 };
@@ -91,7 +93,7 @@ struct SetUser {
   bool only_if_first = false;  // Refused once any user exists.
 };
 
-// The rest need set version 4.
+// These four need set version 4.
 
 // Starts or joins the build of an index that takes over the name of a committed one. That one is
 // retired at the commit, and until then its rules hold too.
@@ -122,17 +124,32 @@ struct SetExpiry {
   std::optional<bool> hidden;  // Also hides or shows it. Needs set version 6.
 };
 
-// Needs set version 7.
+// The rest need set version 7.
+
 struct SetOptions {
   std::string ns;
   std::optional<bool> keeps_images;
+  std::optional<bson::Document> validation;  // The fields that change.
+};
+// Creates a view, or with `expected` replaces that definition.
+struct SetView {
+  std::string ns;
+  std::optional<bson::Document> expected;
+  bson::Document definition;
+};
+// The collection keeps its id, so its data, indexes and jobs follow it.
+struct RenameCollection {
+  std::string ns;
+  std::string to;
+  bool drop_target = false;
 };
 
 // The order is stored in logs: add only at the end.
-using Change = std::variant<CreateCollection, DropCollection, DropDatabase, StartBuild, DropIndexes,
-                            HideIndex, StartMigration, Vote, LapseVotes, AssignSlots, Enforce,
-                            CommitJob, AbortJob, ControlJob, SetDefaultFormat, SetUser,
-                            ReplaceIndex, ForgetRetired, SetUniqueness, SetExpiry, SetOptions>;
+using Change =
+    std::variant<CreateCollection, DropCollection, DropDatabase, StartBuild, DropIndexes, HideIndex,
+                 StartMigration, Vote, LapseVotes, AssignSlots, Enforce, CommitJob, AbortJob,
+                 ControlJob, SetDefaultFormat, SetUser, ReplaceIndex, ForgetRetired, SetUniqueness,
+                 SetExpiry, SetOptions, SetView, RenameCollection>;
 
 // Whether the two would hold the same entries, refuse the same writes and expire the same
 // documents.

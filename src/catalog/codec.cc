@@ -40,6 +40,7 @@ void Fields(Collection& collection, auto&& field) {
   field("created", collection.created_ms);
   field("retired", collection.retired);
   field("images", collection.keeps_images);
+  field("validation", collection.validation);
 }
 
 void Fields(Job& job, auto&& field) {
@@ -68,6 +69,7 @@ void Fields(Catalog& catalog, auto&& field) {
   field("collections", catalog.collections);
   field("jobs", catalog.jobs);
   field("users", catalog.users);
+  field("views", catalog.views);
   field("defaultFormat", catalog.default_format);
   field("verifications", catalog.verifications);
   field("nextId", catalog.next_id);
@@ -77,11 +79,25 @@ void Fields(CreateCollection& change, auto&& field) {
   field("ns", change.ns);
   field("format", change.format);
   field("images", change.keeps_images);
+  field("validation", change.validation);
+}
+
+void Fields(SetView& change, auto&& field) {
+  field("ns", change.ns);
+  field("expected", change.expected);
+  field("definition", change.definition);
+}
+
+void Fields(RenameCollection& change, auto&& field) {
+  field("ns", change.ns);
+  field("to", change.to);
+  field("dropTarget", change.drop_target);
 }
 
 void Fields(SetOptions& change, auto&& field) {
   field("ns", change.ns);
   field("images", change.keeps_images);
+  field("validation", change.validation);
 }
 
 void Fields(DropCollection& change, auto&& field) { field("ns", change.ns); }
@@ -190,6 +206,7 @@ constexpr int32_t kHeadVersion = 2;  // Of a catalog without its parts.
 constexpr char kCollectionPart = 'c';
 constexpr char kJobPart = 'j';
 constexpr char kUserPart = 'u';
+constexpr char kViewPart = 'v';
 
 template <class Map>
 void EncodeChanged(char kind, const Map& before, const Map& after, const PartSink& sink,
@@ -230,6 +247,7 @@ std::string EncodeHead(const Catalog& catalog) {
   head.collections = {};
   head.jobs = {};
   head.users = {};
+  head.views = {};
   return bson::EncodeRecord(head, kHeadVersion).Release();
 }
 
@@ -243,6 +261,7 @@ void EncodeParts(const Catalog& before, const Catalog& after, const PartSink& si
   EncodeChanged(kJobPart, before.jobs, after.jobs, sink,
                 [](const Job& job) { return bson::EncodeRecord(job, kVersion); });
   EncodeChanged(kUserPart, before.users, after.users, sink, std::identity());
+  EncodeChanged(kViewPart, before.views, after.views, sink, std::identity());
 }
 
 void DecodePart(std::string_view key, std::string_view bytes, Catalog& catalog) {
@@ -252,9 +271,10 @@ void DecodePart(std::string_view key, std::string_view bytes, Catalog& catalog) 
   } else if (key.starts_with(kJobPart)) {
     const auto job = bson::DecodeRecord<Job>(bytes, kVersion, "a job's definition");
     catalog.jobs.Put(job.id, job);
-  } else if (key.starts_with(kUserPart)) {
-    catalog.users.Put(std::string(key.substr(1)),
-                      bson::Document(bson::Validate(bytes, bson::kMaxMessageDepth)));
+  } else if (key.starts_with(kUserPart) || key.starts_with(kViewPart)) {
+    auto& records = key.starts_with(kUserPart) ? catalog.users : catalog.views;
+    records.Put(std::string(key.substr(1)),
+                bson::Document(bson::Validate(bytes, bson::kMaxMessageDepth)));
   } else {
     Fail(Code::kUnsupportedFormat, "the catalog has a part from a newer release");
   }

@@ -84,15 +84,19 @@ void Aggregate(Call& call) {
 
 }  // namespace
 
+aggregate::Options PipelineOptions(Call& call, const Request& request) {
+  const Arguments& arguments = request.arguments;
+  call.op().Tick(request.body.bytes().size() / kPipelineBytesPerTick);
+  return {.variables = VariablesOf(arguments),
+          .hint = arguments.Hint(),
+          .sort_options = call.service().SortOptions(arguments.Flag("allowDiskUse", true))};
+}
+
 std::unique_ptr<aggregate::Pipeline> OpenPipeline(Call& call, const Request& request) {
   if (OverCollection(request)) call.Require(auth::Level::kRead, request.database);
   const Arguments& arguments = request.arguments;
   const bson::View stages = ToArray(arguments["pipeline"]);
-  call.op().Tick(stages.bytes().size() / kPipelineBytesPerTick);
-  const aggregate::Options options{
-      .variables = VariablesOf(arguments),
-      .hint = arguments.Hint(),
-      .sort_options = call.service().SortOptions(arguments.Flag("allowDiskUse", true))};
+  const aggregate::Options options = PipelineOptions(call, request);
   const bson::View first = stages.empty() ? bson::View() : ToDocument(stages.front());
   if (std::optional<Documents> source = RunSourceStage(call, request, first)) {
     return aggregate::Over(StreamOf(std::move(*source)), AllButFirst(stages), options);

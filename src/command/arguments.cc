@@ -16,7 +16,6 @@ constexpr std::pair<std::string_view, std::string_view> kLacking[] = {
     {"allowPartialResults", "partial results"},
     {"awaitData", "tailable cursors"},
     {"capped", "capped collections"},
-    {"changeStreamPreAndPostImages", "change streams"},
     {"clusteredIndex", "clustered indexes; see clusterBy"},
     {"collation", "collations"},
     {"encryptedFields", "queryable encryption"},
@@ -30,10 +29,6 @@ constexpr std::pair<std::string_view, std::string_view> kLacking[] = {
     {"size", "capped collections"},
     {"tailable", "tailable cursors"},
     {"timeseries", "time series collections"},
-    {"validationAction", "validators"},
-    {"validationLevel", "validators"},
-    {"validator", "validators"},
-    {"viewOn", "views"},
 };
 
 bool IsSwitchedOff(const bson::Element& field) {

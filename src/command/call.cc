@@ -163,8 +163,9 @@ void Call::set_snapshot(std::shared_ptr<const store::Snapshot> snapshot) {
 
 const store::CollectionView& Call::Collection(std::string_view ns) {
   const store::CollectionView* collection = snapshot()->Find(ns);
-  if (collection == nullptr) Fail(Code::kNamespaceNotFound, "ns does not exist: {}", ns);
-  return *collection;
+  if (collection != nullptr) return *collection;
+  snapshot()->catalog().RefuseView(ns);
+  Fail(Code::kNamespaceNotFound, "ns does not exist: {}", ns);
 }
 
 void Call::Execute() {
@@ -429,6 +430,10 @@ void Call::DescribeFailure(const Error& error) {
                                  : may_retry && IsRetryable(error.code()) ? "RetryableWriteError"
                                                                           : "";
   if (!IsRetryable(error.code())) {
+    if (error.code() == Code::kChangeStreamFatalError ||
+        error.code() == Code::kChangeStreamHistoryLost) {
+      reply_.OpenArray("errorLabels").Push("NonResumableChangeStreamError").Close();
+    }
     if (may_have_effect_) {
       const std::string why = fmt::format("the command may have taken effect: {}", error.what());
       return AddWriteConcernError(reply_, {error.code(), why});
@@ -447,6 +452,10 @@ void Call::DescribeFailure(const Error& error) {
   const bool overload = wire::IsOverload(error);
   reply_.OpenArray("errorLabels");
   if (!label.empty()) reply_.Push(label);
+  if (request_.command != nullptr && request_.command->name == "getMore" &&
+      !request_.in_transaction) {
+    reply_.Push("ResumableChangeStreamError");
+  }
   if (overload || asks_to_resend_) reply_.Push("SystemOverloadedError");
   if ((overload && may_resend) || asks_to_resend_) reply_.Push("RetryableError");
   // If this was a retry, the driver reports the first attempt's error, whose outcome is unknown.

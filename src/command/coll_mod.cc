@@ -1,8 +1,11 @@
-// collMod: hiding an index, changing its expiry, and making one unique without building it again.
+// collMod: changing a collection's options, hiding an index, changing its expiry, and making one
+// unique without building it again.
 #include "catalog/admission.h"
+#include "command/collection_options.h"
 #include "command/prepare_unique.h"
 #include "command/service.h"
 #include "command/sources.h"
+#include "command/views.h"
 #include "command/writes.h"
 #include "index/spec.h"
 #include "job/offenders.h"
@@ -132,9 +135,7 @@ void ChangeExpiry(Call& call, const catalog::Collection& collection, const std::
   Change(call, catalog::SetExpiry{collection.ns, index->id, seconds, hidden}, fields.Finish());
 }
 
-void CollMod(Call& call) {
-  const store::CollectionView& collection = call.Collection(call.request().Namespace());
-  if (!call.arguments().Has("index")) return;
+void ChangeIndex(Call& call, const store::CollectionView& collection) {
   const Arguments index("collMod.index", call.arguments().Document("index"),
                         {"name", "keyPattern", "hidden", "prepareUnique", "unique",
                          "forceNonUnique", "expireAfterSeconds"});
@@ -167,10 +168,33 @@ void CollMod(Call& call) {
   ChangeUniqueness(call, collection, chosen.name, index);
 }
 
+void CollMod(Call& call) {
+  const std::string ns = call.request().Namespace();
+  if (const auto* view = call.snapshot()->catalog().views.Find(ns)) return ModifyView(call, *view);
+  const store::CollectionView& collection = call.Collection(ns);
+  const Arguments& arguments = call.arguments();
+  if (arguments.Has("viewOn") || arguments.Has("pipeline")) {
+    Fail(Code::kInvalidOptions, "{} is not a view", ns);
+  }
+  catalog::SetOptions options{ns, ParseKeepsImages(call), ParseValidation(call)};
+  if (options.keeps_images || options.validation) {
+    if (arguments.Has("index") || arguments.Flag("dryRun")) {
+      Fail(Code::kInvalidOptions, "a collMod of a collection's options takes no index or dryRun");
+    }
+    return ChangeCatalog(call, std::move(options));
+  }
+  if (arguments.Has("index")) ChangeIndex(call, collection);
+}
+
 }  // namespace
 
 std::vector<Command> CollModCommands() {
-  return {{"collMod", CollMod, Kind::kChange, Need::kAdmin, {"index", "dryRun"}}};
+  return {{"collMod",
+           CollMod,
+           Kind::kChange,
+           Need::kAdmin,
+           {"index", "dryRun", "validator", "validationLevel", "validationAction", "viewOn",
+            "pipeline", "changeStreamPreAndPostImages"}}};
 }
 
 }  // namespace underway::command

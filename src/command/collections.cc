@@ -1,17 +1,20 @@
-// Creating, dropping and listing collections and databases.
+// Creating, renaming, dropping and listing collections and databases.
 #include <map>
 
 #include "base/coding.h"
 #include "command/batches.h"
 #include "command/client.h"
+#include "command/collection_options.h"
 #include "command/formats.h"
 #include "command/service.h"
 #include "command/sources.h"
 #include "command/system_collections.h"
+#include "command/views.h"
 #include "command/writes.h"
 #include "filter/filter.h"
 #include "index/spec.h"
 #include "store/snapshot.h"
+#include "write/catalog_outcome.h"
 
 namespace underway::command {
 namespace {
@@ -29,6 +32,7 @@ bson::View DumpedFormat(bson::View create) {
 
 void Create(Call& call) {
   const Arguments& arguments = call.arguments();
+  if (arguments.Has("viewOn") || arguments.Has("pipeline")) return CreateView(call);
   // mongorestore repeats what listCollections said.
   if (arguments.Has("idIndex")) {
     const Arguments id_index("idIndex", arguments.Document("idIndex"), {"v", "key", "name", "ns"});
@@ -37,6 +41,8 @@ void Create(Call& call) {
     }
   }
   catalog::CreateCollection change{call.request().Namespace()};
+  change.keeps_images = ParseKeepsImages(call);
+  change.validation = ParseValidation(call);
   if (arguments.Has("storageFormat") || arguments.Has("clusterBy")) {
     change.format = ParseFormat(call, arguments["storageFormat"]);
   } else if (const bson::View dumped = DumpedFormat(call.request().body); !dumped.empty()) {
@@ -45,10 +51,28 @@ void Create(Call& call) {
   ChangeCatalog(call, std::move(change));
 }
 
+std::string WritableNamespace(const Call& call, const bson::Element& field) {
+  const std::string_view ns = ToString(field);
+  if (!IsName(ns)) Fail(Code::kInvalidNamespace, "invalid namespace: '{}'", ns);
+  catalog::CheckNamespace(ns);
+  call.Require(auth::Level::kWrite, DatabaseOf(ns));
+  return std::string(ns);
+}
+
+void Rename(Call& call) {
+  catalog::RenameCollection change{WritableNamespace(call, call.request().body.front()),
+                                   WritableNamespace(call, call.arguments()["to"]),
+                                   call.arguments().Flag("dropTarget")};
+  RequireSetVersion7(call, "renameCollection");
+  ChangeCatalog(call, std::move(change));
+}
+
 void Drop(Call& call) {
   const std::string ns = call.request().Namespace();
   if (const catalog::Collection* collection = call.snapshot()->catalog().Find(ns)) {
     AddCount(call.reply().Add("ns", ns), "nIndexesWas", std::ssize(collection->indexes) + 1);
+  } else if (IsOnView(call, ns)) {
+    call.reply().Add("ns", ns);
   }
   ChangeCatalog(call, catalog::DropCollection{ns});
 }
@@ -64,7 +88,7 @@ bson::Document DescribeCollection(const store::CollectionView& collection, uint6
   PutBigEndian64(uuid, collection.definition().id);
   bson::Builder out;
   out.Add("name", CollectionOf(collection.definition().ns)).Add("type", "collection");
-  out.Open("options");
+  out.Open("options").AddAll(write::CollectionOptions(collection.definition()));
   if (const catalog::Format& format = collection.definition().format; !format.cluster_by.empty()) {
     AddFormat(out.Open("comment").Open(kFormatInComment), format);
     out.Close().Close();
@@ -72,6 +96,12 @@ bson::Document DescribeCollection(const store::CollectionView& collection, uint6
   out.Close().Open("info").Add("readOnly", false);
   AddFormat(out.Add("uuid", bson::Binary{uuid, kUuidSubtype}), collection.definition().format);
   return out.Close().Add("idIndex", IdIndexDefinition()).Finish();
+}
+
+bson::Document DescribeView(std::string_view ns, bson::View definition) {
+  bson::Builder out;
+  out.Add("name", CollectionOf(ns)).Add("type", "view").Add("options", definition);
+  return out.Open("info").Add("readOnly", true).Close().Finish();
 }
 
 void ListCollections(Call& call) {
@@ -84,15 +114,20 @@ void ListCollections(Call& call) {
   const bson::Value name = filter.spec()["name"];
   const std::string prefix =
       fmt::format("{}.{}", request.database, name.is(bson::Type::kString) ? name.AsString() : "");
-  for (const store::CollectionView& collection : call.snapshot()->collections(prefix)) {
+  const auto offer = [&](bson::Document entry) {
     call.op().Tick();
-    bson::Document entry = DescribeCollection(collection, set_hash);
-    if (!filter.Matches(entry)) continue;
+    if (!filter.Matches(entry)) return;
     if (call.arguments().Flag("nameOnly")) {
       entry = bson::Builder().Add("name", entry["name"]).Add("type", entry["type"]).Finish();
     }
     found.push_back(std::move(entry));
+  };
+  for (const store::CollectionView& collection : call.snapshot()->collections(prefix)) {
+    offer(DescribeCollection(collection, set_hash));
   }
+  const catalog::Catalog& catalog = call.snapshot()->catalog();
+  for (const std::string& ns : catalog.ViewNames(prefix))
+    offer(DescribeView(ns, *catalog.views.Find(ns)));
   // Only dumps need these. A program that lists names goes on to treat each as its own collection.
   if (request.database == auth::kAdminDatabase && !call.arguments().Flag("nameOnly")) {
     for (const std::string_view system : DumpedSystemCollections(call)) {
@@ -116,6 +151,10 @@ void ListDatabases(Call& call) {
     call.op().Tick();
     bytes_by_database[database] += name_only ? 0 : StoredBytes(collection).total();
   }
+  for (const auto& [ns, view] : call.snapshot()->catalog().views) {
+    if (call.Allows(auth::Level::kRead, DatabaseOf(ns)))
+      bytes_by_database.emplace(DatabaseOf(ns), 0);
+  }
   const auto filter = filter::Filter::Parse(call.arguments().Document("filter"));
   int64_t total = 0;
   call.reply().OpenArray("databases");
@@ -136,13 +175,22 @@ void ListDatabases(Call& call) {
 
 std::vector<Command> CollectionCommands() {
   return {
-      // Dumps hold those from `flags` on. Without a validator, none changes what is stored.
+      // Dumps hold those from `flags` on, which change nothing here.
       {"create",
        Create,
        Kind::kChange,
        Need::kWrite,
-       {"idIndex", "storageFormat", "clusterBy", "flags", "storageEngine", "indexOptionDefaults",
-        "validationLevel", "validationAction"}},
+       {"idIndex", "storageFormat", "clusterBy", "validator", "validationLevel", "validationAction",
+        "viewOn", "pipeline", "changeStreamPreAndPostImages", "flags", "storageEngine",
+        "indexOptionDefaults"}},
+      // No collection is temporary, so stayTemp changes nothing.
+      {"renameCollection",
+       Rename,
+       Kind::kChange,
+       Need::kLogin,
+       {"to", "dropTarget", "stayTemp"},
+       "",
+       kOnAdmin},
       {"drop", Drop, Kind::kChange, Need::kWrite},
       {"dropDatabase", DropDatabase, Kind::kChange, Need::kAdmin},
       {"listCollections",

@@ -3,6 +3,7 @@
 
 #include "command/reads.h"
 #include "command/service.h"
+#include "command/views.h"
 #include "command/writes.h"
 #include "member/member.h"
 
@@ -21,6 +22,10 @@ query::Verbosity ParseVerbosity(const Arguments& arguments) {
 bson::Document Describe(Call& call, const Request& inner, query::Verbosity verbosity) {
   const std::string_view name = inner.command->name;
   if (name == "aggregate") return OpenPipeline(call, inner)->Explain(call.op(), verbosity);
+  if ((name == "find" || name == "count" || name == "distinct") &&
+      IsOnView(call, inner.Namespace())) {
+    return OpenViewQuery(call, inner)->Explain(call.op(), verbosity);
+  }
   if (name == "find" || name == "count" || name == "distinct" || name == "findAndModify") {
     return OpenQuery(call, inner, inner.arguments).plan().Explain(call.op(), verbosity);
   }

@@ -5,6 +5,7 @@
 #include "command/service.h"
 #include "command/system_collections.h"
 #include "command/transactions.h"
+#include "command/views.h"
 #include "expr/arena.h"
 
 namespace underway::command {
@@ -19,6 +20,7 @@ void Find(Call& call) {
   const Arguments& arguments = call.arguments();
   const std::string ns = call.request().Namespace();
   std::unique_ptr<query::Stream> results = OpenSystemQuery(call, ns);
+  if (IsOnView(call, ns)) results = OpenViewQuery(call, call.request());
   if (!results) results = std::make_unique<OpenQuery>(call, call.request(), arguments);
   ReplyWithCursor(call, ns, std::move(results),
                   {.size = arguments.Count("batchSize"),
@@ -27,22 +29,35 @@ void Find(Call& call) {
   counters::queries.Add();
 }
 
+int64_t CountMatches(Call& call) {
+  const std::string ns = call.request().Namespace();
+  if (const auto system = OpenSystemQuery(call, ns)) return system->Count(call.op());
+  if (!IsOnView(call, ns))
+    return OpenQuery(call, call.request(), call.arguments()).plan().Count(call.op());
+  const auto pipeline = OpenViewQuery(call, call.request());
+  const std::optional<bson::View> counted = pipeline->Next(call.op());
+  return counted ? ToInteger(counted->front()) : 0;
+}
+
 void Count(Call& call) {
-  const auto system = OpenSystemQuery(call, call.request().Namespace());
-  const int64_t count =
-      system ? system->Count(call.op())
-             : OpenQuery(call, call.request(), call.arguments()).plan().Count(call.op());
-  AddCount(call.reply(), "n", count);
+  AddCount(call.reply(), "n", CountMatches(call));
   AddSnapshotTime(call);
 }
 
-void Distinct(Call& call) {
+bson::Document DistinctValues(Call& call) {
   const Arguments& arguments = call.arguments();
+  if (IsOnView(call, call.request().Namespace())) {
+    return query::Distinct(*OpenViewQuery(call, call.request()), ToString(arguments["key"]),
+                           call.op());
+  }
   call.op().Tick(call.request().body.bytes().size() / kQueryBytesPerTick);
   const auto filter = filter::Filter::Parse(arguments.Document("query"));
-  const bson::Document values =
-      query::Distinct(call.snapshot(), call.request().Namespace(), ToString(arguments["key"]),
-                      {.filter = &filter, .hint = arguments.Hint()}, call.op());
+  return query::Distinct(call.snapshot(), call.request().Namespace(), ToString(arguments["key"]),
+                         {.filter = &filter, .hint = arguments.Hint()}, call.op());
+}
+
+void Distinct(Call& call) {
+  const bson::Document values = DistinctValues(call);
   CheckRoomForReply(call, values.bytes().size());
   call.reply().Add("values", values.view().AsArray());
   AddSnapshotTime(call);
@@ -55,12 +70,6 @@ bson::View EitherDocument(const Arguments& arguments,
     if (arguments.Has(name)) return arguments.Document(name);
   }
   return {};
-}
-
-// `count` reads a negative limit as its size.
-int64_t LimitOf(const Request& request, const Arguments& arguments) {
-  if (request.command->name != "count") return arguments.Count("limit").value_or(0);
-  return std::abs(std::max(arguments.Optional("limit", bson::ToInteger).value_or(0), -INT64_MAX));
 }
 
 // Leaves an empty one unallocated.
@@ -116,6 +125,11 @@ bson::Document Project(const project::Projection& projection, bson::View documen
   bson::Document projected = projection.Apply(document, &op);
   expr::CheckSize(projected.bytes().size(), bson::kMaxDocumentBytes);
   return projected;
+}
+
+int64_t LimitOf(const Request& request, const Arguments& arguments) {
+  if (request.command->name != "count") return arguments.Count("limit").value_or(0);
+  return std::abs(std::max(arguments.Optional("limit", bson::ToInteger).value_or(0), -INT64_MAX));
 }
 
 expr::Variables VariablesOf(const Arguments& arguments) {

@@ -41,6 +41,11 @@ bson::Document Project(const project::Projection& projection, bson::View documen
 // The variables of `let`.
 expr::Variables VariablesOf(const Arguments& arguments);
 
+// `count` reads a negative limit as its size.
+int64_t LimitOf(const Request& request, const Arguments& arguments);
+
+// Also counts the work of parsing the request.
+aggregate::Options PipelineOptions(Call& call, const Request& request);
 std::unique_ptr<aggregate::Pipeline> OpenPipeline(Call& call, const Request& request);
 
 }  // namespace underway::command

@@ -41,7 +41,8 @@ void DbStats(Call& call) {
   }
   const int64_t scale = ScaleOf(call.arguments());
   bson::Builder& reply = call.reply();
-  reply.Add("db", call.request().database).Add("collections", collections).Add("views", 0);
+  reply.Add("db", call.request().database).Add("collections", collections);
+  AddCount(reply, "views", std::ssize(call.snapshot()->catalog().ViewNames(prefix)));
   reply.Add("objects", totals.count);
   reply.Add("avgObjSize", totals.bytes / std::max<int64_t>(totals.count, 1));
   reply.Add("dataSize", totals.bytes / scale).Add("storageSize", stored.documents / scale);

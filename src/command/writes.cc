@@ -77,6 +77,18 @@ std::optional<Error> RefusalOfLateJob(Call& call, Verb verb) {
                "nothing: send it again");
 }
 
+// It takes the right to remove the validator. Without one, there is nothing to bypass.
+bool BypassesValidator(Call& call) {
+  if (!call.arguments().Flag("bypassDocumentValidation")) return false;
+  const std::string_view database = call.request().database;
+  const auto snapshot = call.member().store().Current();
+  const catalog::Collection* collection = snapshot->catalog().Find(call.request().Namespace());
+  const bool validates = collection != nullptr && !collection->validation["validator"].missing();
+  if (!validates && !call.Allows(auth::Level::kAdmin, database)) return false;
+  call.Require(auth::Level::kAdmin, database);
+  return true;
+}
+
 using Results = std::vector<write::StatementResult>;
 
 // Throws unless the outcome has results. Each statement that was due, and cut off, gets the error.
@@ -103,6 +115,9 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
   const Request& request = call.request();
   if (call.arguments().Flag("bypassEmptyTsReplacement")) {
     for (write::Statement& statement : statements) statement.keeps_empty_timestamps = true;
+  }
+  if (BypassesValidator(call)) {
+    for (write::Statement& statement : statements) statement.bypasses_validator = true;
   }
   write::Request write{.ns = request.Namespace(),
                        .verb = verb,

@@ -91,7 +91,9 @@ class ValueSet {
 // Lets each thread of a scan collect its own values.
 class Collector : public Reducer {
  public:
-  explicit Collector(std::string_view path) : path_(path) {}
+  explicit Collector(std::string_view path) : path_(path) {
+    if (path.empty()) Fail(Code{40352}, "the key of distinct cannot be empty");
+  }
 
   std::unique_ptr<Part> NewPart() override {
     return values.bytes() < kMaxPartBytes ? std::make_unique<Subset>(*this) : nullptr;
@@ -136,13 +138,12 @@ bool ScanIsCheaper(const store::CollectionView& collection, std::string_view pat
 
 bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                         std::string_view path, Query query, Operation& op) {
-  if (path.empty()) Fail(Code{40352}, "the key of distinct cannot be empty");
+  Collector collector(path);
   expr::FieldSet fields;
   fields.AddPath(path);
   query.fields = &fields;
   query.sort = {};
   query.any_order = true;
-  Collector collector(path);
   query.reducer = &collector;
   std::optional<Profiled> plan(std::in_place, snapshot, ns, query, path);
   int64_t without_value = 0;
@@ -157,6 +158,12 @@ bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::st
       plan.emplace(snapshot, ns, query, path);
     }
   }
+  return collector.values.Finish();
+}
+
+bson::Document Distinct(Stream& documents, std::string_view path, Operation& op) {
+  Collector collector(path);
+  while (const auto document = documents.Next(op)) collector.values.AddAll(*document, path);
   return collector.values.Finish();
 }
 

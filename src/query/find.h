@@ -82,6 +82,7 @@ int64_t Count(std::shared_ptr<const store::Snapshot> snapshot, std::string_view 
 // The distinct values at the dotted `path`, in order, as the bytes of a BSON array.
 bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                         std::string_view path, Query query, Operation& op);
+bson::Document Distinct(Stream& documents, std::string_view path, Operation& op);
 
 // How many plans in this process have read the index with this catalog id, for $indexStats. The
 // _id index goes by its collection's id. The count restarts whenever the catalog's time for it,

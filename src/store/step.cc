@@ -199,7 +199,8 @@ void Step::SetCatalog(std::shared_ptr<const catalog::Catalog> catalog) {
   CHECK(!edits_->catalog && edits_->totals.empty());
   edits_->catalog = std::move(catalog);
   const auto follow = [this](const std::string& /*ns*/, const auto* old, const auto* now) {
-    if (old != nullptr) edits_->definitions[(*old)->id] = nullptr;
+    // A renamed collection may already be there, under its new name.
+    if (old != nullptr) edits_->definitions.try_emplace((*old)->id, nullptr);
     if (now == nullptr) return;
     edits_->definitions[(*now)->id] = *now;
     FollowDefinition(**now, before_->FindCollection((*now)->id));

@@ -56,6 +56,7 @@ Proposal Action::Propose(bson::View old, const filter::MatchDetails& details,
   }
   if (document) {
     if (document->bytes() == old.bytes()) return proposal;
+    if (!statement_.bypasses_validator) rules.validator().Check(old, *document);
     proposal.result.modified = 1;
   }
   proposal.edit = MakeEdit(old, std::move(document), rules, update_ ? &*update_ : nullptr);
@@ -71,6 +72,7 @@ Proposal Action::Create(const Rules& rules) const {
       update_ ? update_->Upsert(filter_) : update::ForInsert(statement_.document);
   if (FillsTimestamps()) update::FillEmptyTimestamps(document);
   Edit edit = MakeEdit(std::nullopt, std::move(document), rules);
+  if (!statement_.bypasses_validator) rules.validator().Check(std::nullopt, edit.document);
   StatementResult result{.matched = update_ ? 0 : 1};
   if (update_) result.upserted_id = bson::OwnedValue(edit.document.view().front().value);
   if (statement_.image == Image::kAfter) result.image = edit.document;

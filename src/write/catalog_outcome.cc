@@ -70,6 +70,9 @@ void AddModifications(const Collection& old, const Collection& now, std::vector<
   bson::Builder changed;
   changed.AddAll(Differing(CollectionOptions(now), options));
   if (old.keeps_images && !now.keeps_images) changed.AddAll(ImagesOption(false));
+  if (!old.validation["validator"].missing() && now.validation["validator"].missing()) {
+    changed.Add("validator", bson::View());
+  }
   if (bson::Document fields = changed.Finish(); !fields.empty()) add(std::move(fields), {});
   for (const Index& index : now.indexes) {
     const Index* was = Committed(old, index.id);
@@ -127,7 +130,9 @@ std::vector<Notice> OutcomeOf(const catalog::Change& change, const catalog::Cata
 }
 
 bson::Document CollectionOptions(const Collection& collection) {
-  return collection.keeps_images ? ImagesOption(true) : bson::Document();
+  bson::Builder options;
+  if (collection.keeps_images) options.AddAll(ImagesOption(true));
+  return options.AddAll(collection.validation).Finish();
 }
 
 }  // namespace underway::write

@@ -301,6 +301,7 @@ void Execution::Step() {
     std::unique_ptr<Action> action;
     std::optional<StatementResult> result;
     const auto evaluate = [&] {
+      if (!rules) draft.basis().snapshot->catalog().RefuseView(request_.ns);
       action = Parse(number);
       if (action->statement().multi) AwaitTurn(draft, action->statement());
       if (action->Creates() && !draft.basis().rules) throw MissingCollection{};

@@ -37,6 +37,7 @@ struct Statement {
   bool keeps_empty_timestamps = false;  // Of an inserted document or a replacement.
   Image image = Image::kNone;
   bson::View projection;  // Of the image. It only tells one request from another.
+  bool bypasses_validator = false;
 };
 
 // As a command's comment, which every driver can send, it sets Request::may_run_as_job.

@@ -1,4 +1,4 @@
-// What a collection's indexes demand of a document. Immutable.
+// What a collection's indexes and validator demand of a document. Immutable.
 #pragma once
 
 #include <functional>
@@ -11,6 +11,7 @@
 #include "expr/field_set.h"
 #include "index/keys.h"
 #include "store/target.h"
+#include "write/validator.h"
 
 namespace underway::write {
 
@@ -52,6 +53,7 @@ class Rules {
   std::optional<bson::Document> KeyFields(bson::View document) const;
 
   const catalog::Collection& collection() const { return *collection_; }
+  const Validator& validator() const { return validator_; }
 
  private:
   // The size of a document's longest key in any copy, and whether a change keeps all those keys.
@@ -63,6 +65,7 @@ class Rules {
   Place PlaceOf(std::optional<bson::View> old, std::optional<bson::View> document) const;
 
   std::shared_ptr<const catalog::Collection> collection_;
+  Validator validator_{*collection_};
   store::Copy copy_;  // Gives document keys as in the desired format.
   std::optional<store::Copy> earlier_;
   std::function<bool()> unbounded_;

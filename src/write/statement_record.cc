@@ -18,6 +18,7 @@ void Fields(StatementDefinition& d, auto&& field) {
   field("hint", d.hint);
   field("let", d.let);
   field("now", d.now_millis);
+  field("bypassesValidator", d.bypasses_validator);
 }
 
 void Fields(StatementProgress& p, auto&& field) {
@@ -112,7 +113,8 @@ StatementDefinition::StatementDefinition(Verb verb, const Statement& statement, 
       update(bson::Builder().Add("u", statement.update).Finish()),
       array_filters(statement.array_filters),
       hint(bson::Builder().Add("hint", statement.hint).Finish()),
-      now_millis(variables.NowMillis()) {
+      now_millis(variables.NowMillis()),
+      bypasses_validator(statement.bypasses_validator) {
   bson::Builder values;
   for (const bson::Element& variable : let) {
     const bson::Value value = variables.Find(variable.name).value_or(bson::Value());
@@ -127,7 +129,8 @@ Statement StatementDefinition::ToStatement() const {
           .update = update["u"],
           .array_filters = array_filters,
           .hint = hint["hint"],
-          .multi = true};
+          .multi = true,
+          .bypasses_validator = bypasses_validator};
 }
 
 size_t StatementDefinition::bytes() const {

@@ -38,6 +38,7 @@ struct StatementDefinition {
   bson::Document hint;  // {hint: a name or a key}, or empty.
   bson::Document let;   // Evaluated, since it may hold $rand.
   int64_t now_millis = 0;
+  bool bypasses_validator = false;
 };
 
 struct StatementProgress {

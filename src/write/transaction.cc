@@ -35,6 +35,13 @@ Version Fetch(const store::CollectionView* collection, std::string_view id_key,
   Fail(Code::kWriteConflict, "write conflict: {}. Run the transaction again", why);
 }
 
+// Its statements were authorized by the collection's name, and judged by its validator.
+void CheckSameTerms(const catalog::Collection& then, const catalog::Collection& now) {
+  if (&then == &now) return;
+  if (then.ns != now.ns) FailConflict("a collection was renamed");
+  if (then.validation != now.validation) FailConflict("a collection's validator was changed");
+}
+
 [[noreturn]] void FailTooLarge() {
   Fail(
       Code::kTransactionTooLarge,
@@ -98,11 +105,17 @@ store::Branch& Transaction::branch() {
   return branch_.emplace(std::move(made));
 }
 
+const catalog::Collection& Transaction::DefinitionOf(catalog::CollectionId id) const {
+  return (newer_.contains(id) ? newer_.at(id) : snapshot_)->FindCollection(id)->definition();
+}
+
 // Null if there is none, which `create` rules out.
 const store::CollectionView* Transaction::Find(std::string_view ns, bool create) {
   const store::CollectionView* collection = branch().view()->Find(ns);
+  if (collection == nullptr) snapshot_->catalog().RefuseView(ns);
   if (collection != nullptr || !create) return collection;
   std::shared_ptr<const store::Snapshot> current = services_.store.Current();
+  current->catalog().RefuseView(ns);
   const store::CollectionView* made = current->Find(ns);
   if (made == nullptr) throw MissingCollection{};
   const catalog::CollectionId id = made->definition().id;
@@ -198,6 +211,7 @@ bool Transaction::IsCurrent(const store::Snapshot& current, catalog::CollectionI
   if (&current == snapshot_.get()) return true;
   const store::CollectionView* collection = current.FindCollection(id);
   if (collection == nullptr) FailConflict("a collection was dropped");
+  CheckSameTerms(DefinitionOf(id), collection->definition());
   const auto own = writes_.find(id);
   const bool passes_own = own != writes_.end() && &own->second != &documents;
   store::Record record;
@@ -292,11 +306,10 @@ std::optional<Position> Transaction::Commit(const Retry& retry, const Caller* ca
   size_t entry_bytes = 0;
   std::vector<std::string> unchanged;
   for (const auto& [id, documents] : writes_) {
-    const store::CollectionView* then =
-        (newer_.contains(id) ? newer_.at(id) : snapshot_)->FindCollection(id);
-    Draft& draft =
-        drafts.emplace_back(services_.sequencer, term_, names.emplace_back(then->definition().ns));
+    const catalog::Collection& then = DefinitionOf(id);
+    Draft& draft = drafts.emplace_back(services_.sequencer, term_, names.emplace_back(then.ns));
     if (draft.basis().collection() != id) FailConflict("a collection was dropped or renamed");
+    CheckSameTerms(then, draft.basis().rules->collection());
     if (was_outrun_) draft.Follow();
     entry_bytes += StageIn(draft, documents, unchanged, operation);
     if (entry_bytes > kMaxAtomicEntryBytes) FailTooLarge();

@@ -95,6 +95,7 @@ class Transaction {
 
   store::Branch& branch();
   const store::CollectionView* Find(std::string_view ns, bool create);
+  const catalog::Collection& DefinitionOf(catalog::CollectionId id) const;
   Effects Evaluate(std::string_view ns, const Action& action, const Rules& rules,
                    Operation& operation);
   bool IsCurrent(const store::Snapshot& current, catalog::CollectionId id,

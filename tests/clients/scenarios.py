@@ -179,6 +179,26 @@ def test_dump_and_restore_keep_users_and_formats(members, tmp_path):
         assert members.client.admin.list_collection_names() == []
 
 
+def test_dump_and_restore_keep_validators_and_views(members, tmp_path):
+    shop = members.client.shop
+    schema = {"$jsonSchema": {"required": ["firm"]}}
+    shop.create_collection("c", validator=schema, validationLevel="moderate")
+    shop.c.insert_many({"firm": firm} for firm in range(3))
+    shop.create_collection("v", viewOn="c", pipeline=[{"$match": {"firm": 1}}])
+
+    def contents():
+        return {
+            each["name"]: (each["options"], list(shop[each["name"]].find()))
+            for each in shop.list_collections()
+        }
+
+    before = contents()
+    run("mongodump", "--uri", members.full_uri, "--db", "shop", "--out", tmp_path / "dump")
+    members.client.drop_database("shop")
+    run("mongorestore", "--uri", members.full_uri, "--stopOnError", tmp_path / "dump")
+    assert contents() == before
+
+
 def test_export_and_import_keep_documents(members, invoices, tmp_path):
     source = ("--uri", members.full_uri, "--db", "shop", "--collection")
     path = tmp_path / "invoices.json"

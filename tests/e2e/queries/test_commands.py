@@ -40,8 +40,6 @@ def fill(collection, count):
         ({"insert": "c", "documents": [{}], "writeConcern": {"w": "east"}}, "east"),
         ({"insert": "c", "documents": [{}], "writeConcern": {"w": 4}}, "4 members"),
         ({"create": "c", "capped": True}, "capped"),
-        ({"create": "c", "validator": {"a": 1}}, "validator"),
-        ({"create": "c", "viewOn": "d"}, "views"),
         ({"create": "c", "timeseries": {"timeField": "t"}}, "time series"),
         ({"aggregate": "c", "pipeline": [{"$changeStream": {}}], "cursor": {}}, "change streams"),
         ({"createIndexes": "c", "indexes": [{"key": {"a": 1}}], "commitQuorum": 4}, "commitQuorum"),

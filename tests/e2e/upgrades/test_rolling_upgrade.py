@@ -180,3 +180,24 @@ def test_an_emptied_member_copies_the_older_release_and_can_go_back_to_it(make_s
     upgraded.stop()
     start_with(upgraded, BINARY)
     come_back_empty(older)
+
+
+def test_what_an_older_member_could_not_apply_waits_for_its_upgrade(make_set, older):
+    members = start_older_set(make_set, older, 3)
+    first, *rest = members.members
+    members.client.shop.c.insert_one({})
+    first.stop()
+    start_with(first, BINARY)
+    make_leader(members, first)
+    changes = [
+        ("shop", {"collMod": "c", "validator": {"a": 1}}),
+        ("shop", {"create": "v", "viewOn": "c"}),
+        ("admin", {"renameCollection": "shop.c", "to": "shop.d"}),
+    ]
+    for database, change in changes:
+        assert first.client[database].command(change, check=False).get("code") == 20
+    for member in rest:
+        member.stop()
+        start_with(member, BINARY)
+    for database, change in changes:
+        wait_until(functools.partial(members.client[database].command, change))

@@ -1,0 +1,104 @@
+#include "aggregate/views.h"
+
+#include <algorithm>
+#include <ranges>
+#include <vector>
+
+#include "aggregate/shorthands.h"
+#include "bson/builder.h"
+
+namespace underway::aggregate {
+namespace {
+
+using bson::Element;
+using bson::Type;
+using bson::Value;
+using bson::View;
+
+// Both bound the depth of the stack.
+constexpr size_t kMaxStages = 1000;
+constexpr size_t kMaxViewDepth = 20;
+
+std::string Sibling(std::string_view ns, Value name) {
+  return fmt::format("{}.{}", ns.substr(0, ns.find('.')), name.AsString());
+}
+
+class Expansion {
+ public:
+  Expansion(const catalog::Catalog& catalog, std::string_view ns) : catalog_(catalog), ns_(ns) {}
+
+  void AddSource(std::string_view ns) {
+    const bson::Document* view = catalog_.views.Find(ns);
+    if (view == nullptr) return;
+    if (std::ranges::count(open_, view) != 0) {
+      Fail(Code::kGraphContainsCycle, "the view {} would read itself", ns);
+    }
+    if (open_.size() == kMaxViewDepth) {
+      Fail(Code::kViewDepthLimitExceeded, "views may nest at most {} deep", kMaxViewDepth);
+    }
+    Count(1);
+    open_.push_back(view);
+    AddPipeline((*view)["viewOn"], (*view)["pipeline"]);
+    open_.pop_back();
+  }
+
+  void AddPipeline(Value source, Value stages) {
+    if (source.is(Type::kString)) AddSource(Sibling(ns_, source));
+    for (const auto& [index, stage] : stages.is(Type::kArray) ? stages.AsView() : View()) {
+      AddStage(stage.is(Type::kDocument) ? stage.AsView().front() : Element());
+    }
+  }
+
+ private:
+  void AddStage(const Element& stage) {
+    const View options = stage.value.is(Type::kDocument) ? stage.value.AsView() : View();
+    Count(ExpandedCount(stage.name));
+    if (stage.name == "$lookup" || stage.name == "$graphLookup") {
+      AddPipeline(options["from"], options["pipeline"]);
+    } else if (stage.name == "$unionWith") {
+      AddPipeline(options.empty() ? stage.value : options["coll"], options["pipeline"]);
+    } else if (stage.name == "$facet") {
+      for (const Element& facet : options) {
+        const size_t before = stages_;
+        AddPipeline({}, facet.value);
+        if (stages_ == before) Count(1);
+      }
+    }
+  }
+
+  void Count(size_t stages) {
+    if ((stages_ += stages) <= kMaxStages) return;
+    Fail(Code{7749501},
+         "a pipeline may have at most {} stages, with those of its facets, joins and views",
+         kMaxStages);
+  }
+
+  const catalog::Catalog& catalog_;
+  const std::string_view ns_;
+  std::vector<const bson::Document*> open_;
+  size_t stages_ = 0;
+};
+
+}  // namespace
+
+Resolved ResolveView(const catalog::Catalog& catalog, std::string_view ns, View stages) {
+  std::string source(ns);
+  std::vector<View> pipelines{stages};
+  while (const bson::Document* view = catalog.views.Find(source)) {
+    pipelines.push_back((*view)["pipeline"].AsView());
+    source = Sibling(ns, (*view)["viewOn"]);
+  }
+  bson::Builder all;
+  for (const View pipeline : pipelines | std::views::reverse) {
+    for (const Element& stage : pipeline) all.Push(stage.value);
+  }
+  return {std::move(source), all.Finish()};
+}
+
+void CheckExpansion(const catalog::Catalog& catalog, std::string_view ns, View stages) {
+  Expansion expansion(catalog, ns);
+  expansion.AddSource(ns);
+  expansion.AddPipeline({}, stages.AsArray());
+}
+
+}  // namespace underway::aggregate

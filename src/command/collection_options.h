@@ -1,0 +1,22 @@
+// The options that `create` and `collMod` share.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "command/call.h"
+
+namespace underway::command {
+
+void RequireSetVersion7(const Call& call, std::string_view feature);
+
+// For a validator or a view's pipeline, which every member will keep and list.
+void CheckDefinition(const Call& call, const bson::Element& definition);
+
+// Those of `validator`, `validationLevel` and `validationAction` that the command has, if any.
+std::optional<bson::Document> ParseValidation(const Call& call);
+
+// `changeStreamPreAndPostImages`.
+std::optional<bool> ParseKeepsImages(const Call& call);
+
+}  // namespace underway::command

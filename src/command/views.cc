@@ -1,0 +1,87 @@
+#include "command/views.h"
+
+#include "aggregate/views.h"
+#include "command/collection_options.h"
+#include "command/reads.h"
+#include "command/service.h"
+#include "command/writes.h"
+#include "store/snapshot.h"
+
+namespace underway::command {
+namespace {
+
+// What the command leaves out comes from `old`.
+void DefineView(Call& call, std::optional<bson::Document> old) {
+  const Request& request = call.request();
+  for (const std::string_view option : request.command->fields) {
+    if (call.arguments().Has(option) && option != "viewOn" && option != "pipeline") {
+      Fail(Code::kInvalidOptions, "a view has no option '{}'", option);
+    }
+  }
+  const bson::View kept = old ? old->view() : bson::View();
+  const auto option = [&](std::string_view name) {
+    return call.arguments().Has(name) ? call.arguments()[name] : Field(kept, name);
+  };
+  const std::string_view source = ToString(option("viewOn"));
+  if (source.empty()) Fail(Code::kBadValue, "viewOn cannot be empty");
+  catalog::CheckNamespace(request.NamespaceOf(source));
+  const bson::Element pipeline = option("pipeline");
+  const bson::View stages = pipeline.value.missing() ? bson::View() : ToArray(pipeline);
+  CheckDefinition(call, pipeline);
+  if (aggregate::BeginsWithDocuments(stages)) Unsupported("$documents as a view's first stage");
+  Operation parsing;
+  const Operation::Scope scope(parsing);
+  aggregate::Open(call.snapshot(), request.NamespaceOf(source), stages);
+
+  const catalog::SetView change{
+      request.Namespace(), old,
+      bson::Builder().Add("viewOn", source).Add("pipeline", stages.AsArray()).Finish()};
+  ChangeCatalog(call, change, nullptr, [change](catalog::Catalog catalog) {
+    catalog::Apply(catalog, change, 0);
+    aggregate::CheckExpansion(catalog, change.ns, {});
+  });
+}
+
+}  // namespace
+
+void CreateView(Call& call) {
+  if (!call.arguments().Has("viewOn")) Fail(Code::kInvalidOptions, "pipeline needs viewOn");
+  DefineView(call, std::nullopt);
+}
+
+void ModifyView(Call& call, bson::View definition) { DefineView(call, bson::Document(definition)); }
+
+bool IsOnView(Call& call, std::string_view ns) {
+  return call.snapshot()->catalog().views.Find(ns) != nullptr;
+}
+
+std::unique_ptr<aggregate::Pipeline> OpenViewQuery(Call& call, const Request& request) {
+  const Arguments& arguments = request.arguments;
+  aggregate::Options options = PipelineOptions(call, request);
+  bson::Builder stages;
+  const auto add = [&](std::string_view stage, std::string_view field) {
+    const bson::View spec = arguments.Document(field);
+    if (!spec.empty()) stages.PushOpen().Add(stage, spec).Close();
+  };
+  add("$match", "filter");
+  add("$match", "query");
+  const bson::Value natural = arguments.Document("sort")["$natural"];
+  if (natural.missing()) {
+    add("$sort", "sort");
+  } else if (bson::ExactInteger(natural) == 1) {
+    options.hint = arguments["sort"].value;
+  } else {
+    Unsupported("a descending $natural sort");
+  }
+  if (const int64_t skip = arguments.Count("skip").value_or(0); skip != 0) {
+    stages.PushOpen().Add("$skip", skip).Close();
+  }
+  if (const int64_t limit = LimitOf(request, arguments); limit != 0) {
+    stages.PushOpen().Add("$limit", limit).Close();
+  }
+  add("$project", "projection");
+  if (request.command->name == "count") stages.PushOpen().Add("$count", "n").Close();
+  return aggregate::Open(call.snapshot(), request.Namespace(), stages.Finish(), options);
+}
+
+}  // namespace underway::command
