@@ -21,5 +21,7 @@ A skip alone proved too narrow a sign, and [KB762](../bugs/kb762-retry-takes-the
 that the reply arrived. The error is 117 with `NoWritesPerformed`, so a driver that was truly retrying reports its first, honest error.
 
 **What remains.** A change of leader, or a close of the first connection, between two equal writes. The member then sees exactly a retry.
+An untried fix for the first is to log the doubt with the result, and have later leaders refuse a repeat of it. Today's doubt is too wide for that: it covers every session that a leader
+has just met, so ordinary retries would fail at a second failover.
 
 **Cost.** One hash-table entry and one of 32 locks for each numbered write of those drivers. The table keeps the last 224,000 to 448,000 sessions.
