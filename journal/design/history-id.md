@@ -18,6 +18,7 @@ are read only for a store that an older release ran last.
 | Rebuild a lost log's base from the stamp | A majority without logs would then elect a leader with no operator. A fresh log still begins at term 0 |
 
 **A term counts only in its own set.** The log's state records from which set it learnt its epoch. That replaces `ASTRAY`.
+Consensus keeps the same rule, since recovery cannot know which set the others belong to ([KB747](../bugs/kb747-stray-epoch.md)).
 
 **Forces.** A store's term is now exact, so a harmless force is accepted. Comparing the ends of logs is not enough, since a later term can lack an entry that a
 still later one committed. So the candidate also checks that its log has the very entry of each survivor without a log.

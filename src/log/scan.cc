@@ -160,11 +160,13 @@ Scanned Scan(Disk& disk, const std::filesystem::path& directory, Position unneed
   for (const Head& head : heads) {
     const uint64_t number = head.segment.number;
     scanned.next_number = number + 1;
-    if (contents.segments.empty() || number < contents.segments.front().number ||
-        number > contents.segments.back().number) {
+    const bool beyond = contents.segments.empty() || number > contents.segments.back().number;
+    if (beyond || number < contents.segments.front().number) {
       scanned.unused.push_back(SegmentName(number));
     }
-    if (scanned.lost_tail && head.opening && head.opening->state.term > contents.state.term) {
+    // An earlier segment may hold another set's term, which this log has given up.
+    if (beyond && scanned.lost_tail && head.opening &&
+        head.opening->state.term > contents.state.term) {
       contents.state = head.opening->state;
     }
   }

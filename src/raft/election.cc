@@ -174,7 +174,7 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
   const bool lapsed = request.sponsor == node_.self() &&
                       !(forcing() && sponsor_ == node_.self() && request.voters == forced_voters_);
   if (request.forced && !lapsed && !up_to_date && !has_leader && !forcing() &&
-      EpochOf(sender.term) == EpochOf(node_.term()) && Contains(request.voters, node_.self())) {
+      EpochOf(sender.term) >= EpochOf(node_.term()) && Contains(request.voters, node_.self())) {
     // The best log among the survivors must lead.
     BeginForce(request.voters, request.sponsor.value_or(from));
   }

@@ -27,6 +27,14 @@ void LocalLog::SetVote(Term term, MemberId vote) {
   vote_write_ = next_write_;
 }
 
+void LocalLog::ForgetTerm() {
+  CHECK(index_.last().term == 0);
+  state_.term = 0;
+  state_.vote.clear();
+  state_.epoch_set_id = 0;
+  state_changed_ = true;
+}
+
 void LocalLog::SetKnowsCommit() {
   state_.knows_commit = true;
   state_changed_ = true;

@@ -27,6 +27,7 @@ class LocalLog {
   uint64_t StalledTicks(uint64_t now) const;
 
   void SetVote(Term term, MemberId vote);
+  void ForgetTerm();  // And the vote. Only for a log without entries, under a new nonce.
   void SetKnowsCommit();
   // Call it just before the SetVote that enters the epoch, which writes both.
   void SetEpochSet(uint64_t set_id) { state_.epoch_set_id = set_id; }

@@ -149,16 +149,47 @@ class Node::Machine {
   bool Screen(const MemberId& from, const Message& message) {
     const uint64_t own_set = state.AsSender().set_id;
     const Sender& sender = message.sender;
-    const bool other_set = own_set != 0 && sender.set_id != 0 && sender.set_id != own_set;
+    const bool other_set = sender.set_id == 0 ? BringsStrayEpoch(from, message)
+                                              : own_set != 0 && sender.set_id != own_set;
     contacts.Hear(from, message, other_set);
     if (other_set || from == state.self()) return false;
     // A witness without a set takes no term from this one, so it answers from an earlier epoch.
     const auto* reply = std::get_if<VoteReply>(&message.body);
     if (reply != nullptr && reply->pre_vote && sender.set_id == 0) return true;
-    const bool left_out = EpochOf(sender.term) < EpochOf(state.term()) &&
-                          state.config().founded() && state.config().Find(from) == nullptr;
+    if (EpochOf(sender.term) >= EpochOf(state.term())) return true;
+    if (state.index().last().term == 0) return ScreenEarlierEpochWithFreshLog(from, message);
+    const bool left_out = state.config().Find(from) == nullptr;
     if (left_out && !std::holds_alternative<LeftOut>(message.body)) state.Send(from, LeftOut{});
     return !left_out;
+  }
+
+  // A later epoch stops this member until it is forced or replaced. So one that has a set takes it
+  // only from a sender that names that set, or that an operator has named as a fellow survivor.
+  bool BringsStrayEpoch(const MemberId& from, const Message& message) const {
+    if (EpochOf(message.sender.term) <= EpochOf(state.term())) return false;
+    const auto* request = std::get_if<VoteRequest>(&message.body);
+    if (request != nullptr && request->forced) return false;
+    if (election.forcing() && Contains(election.Voters(), from)) return false;
+    return state.AsSender().set_id != 0 || state.installing || HasLiveLeader();
+  }
+
+  // A fresh log's epoch counts only in the set from which it was learnt. That set's members are
+  // told of the force. For any other set's leader, this member becomes one that has lost its log.
+  bool ScreenEarlierEpochWithFreshLog(const MemberId& from, const Message& message) {
+    const uint64_t set_id = message.sender.set_id;
+    if (set_id == 0) return true;
+    if (set_id == state.log.state().epoch_set_id) {
+      state.Send(from, LeftOut{});
+      state.out.messages.back().message.sender.set_id = set_id;
+      return false;
+    }
+    if (std::holds_alternative<Heartbeat>(message.body) && !state.installing && !HasLiveLeader() &&
+        !election.forcing() && state.log.vote_durable()) {
+      LeaveRole();
+      RenewNonce();
+      state.log.ForgetTerm();
+    }
+    return true;
   }
 
   // The leader commits nothing, and a voter is out of its reach, so another leader may do better.

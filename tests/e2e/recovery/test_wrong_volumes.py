@@ -442,3 +442,35 @@ def test_a_store_that_is_copied_from_another_member_by_hand_fits(make_set):
     members.start().wait_until_caught_up()
     assert member.client.shop.notes.distinct("_id") == [0, 1]
     assert "does not fit the log" not in member.log()
+
+
+def test_a_forced_sets_directory_without_its_store_does_not_stop_its_restore(make_set, tmp_path):
+    members = make_set(3, SHORT_RETENTION)
+    first, _, member = members.members
+    members.wait_until_caught_up()
+    for each in members.members[:2]:
+        each.kill()
+        each.wipe()
+    wait_until(lambda: reconfigure(member, [member], force=True), "the force")
+    for each in members.members[:2]:
+        each.start()
+        underway("member", "add", each.address, "--uri", members.uri)
+    outrun_retention(members)
+    add_note(members.client, "saved")
+    underway("backup", tmp_path / "saved", "--uri", members.uri)
+    members.kill_all()
+    former = member.copy_dir()
+    for each in members.members:
+        each.wipe()
+    underway("restore", tmp_path / "saved", "--dir", first.dir)
+    members.start().wait_until_caught_up()
+
+    member.stop()
+    member.restore_dir(former)
+    shutil.rmtree(member.dir / "store")
+    member.start()
+    member.wait_until_serving()
+    assert "does not fit the log" in member.log()
+    assert all(status(each)["term"] < 1 << 32 for each in members.members)
+    add_note(members.new_client(), "written later")
+    assert notes(members) == ["saved", "written later"]

@@ -153,6 +153,17 @@ TEST_F(LogTest, DamageAheadOfTheStoreKeepsThePrefixAndTheLatestTerm) {
   EXPECT_EQ(Look().damage, "");
 }
 
+TEST_F(LogTest, DamageDoesNotBringBackATermThatWasGivenUp) {
+  Commit({.state = raft::HardState{9}});
+  Reopen();
+  Commit({.state = raft::HardState{1}});
+  Fill(200);
+  const auto segments = Look().contents.segments;
+  disk_.Remove(SegmentName(segments[segments.size() - 2].number));
+  EXPECT_TRUE(Look().lost_tail);
+  EXPECT_EQ(Look().contents.state.term, Term{1});
+}
+
 TEST_F(LogTest, SummariesGiveWhatReadingWould) {
   Fill(100);
   const raft::Config config{.set_id = 3, .version = 2, .members = {{"a:1"}}};
