@@ -185,3 +185,27 @@ seed 31 it gave 116 times, and 33 before the change. Taking the branches in turn
 
 Two checks compared answers with an unindexed copy, over mixed types, nested arrays, and sparse, partial and clustered tables. One sent 15,700 `$expr` lookups and sorts by arrays, also to
 MongoDB; 3,100 of them came after the change. The other sent 7,000 filters of the forms above. No answer differed.
+
+## Shapes that read a whole collection
+
+An independent, model-run check found ordinary shapes that read every document for a few results. `test_plan_cliffs.py` has fifteen, and 0.5.2 fails each.
+
+- **Conditions go back stage by stage**, under the names that their fields had there. That replaced two special cases, one for unchanged fields and one for a group's whole key.
+- **A sorted `$or` merges its branches.** One scan of the sort's index takes in every combination of their bounds, so it no longer counts as dominating the merge.
+- **A `$or` inside a branch is flattened** into the union, and a short `$or` in `$expr` becomes the filter's own.
+- **A sort and a page go ahead of joins.** They do not pass a `$unwind`, since the sort would lose its limit, and could then fail without a disk.
+
+| 60,000 invoices, through PyMongo, median ms of up to 15 alternating runs on a busy machine | Underway | MongoDB 7.0 |
+|---|---|---|
+| Keyset page | 1.0 | 1.1 |
+| Page after a `$lookup` | 0.8 | 1.7 |
+| The same after a `$unwind` too, which neither moves | 331 | 2,693 |
+| `$expr` after a `$lookup` and a `$unwind` | 5.2 | 15.0 |
+| Field of a variable | 2.7 | 3.5 |
+| Renamed field; renamed nested field | 2.3; 2.7 | 2.9; 124 |
+| Condition after `$unionWith` | 3.6 | 5.3 |
+| Part of a group's key | 1.8 | 1.9 |
+| Quoted prefix of a regular expression | 0.7 | 0.9 |
+| `$or` in `$expr`; in a `$or` | 3.3; 4.1 | 3.7; 4.3 |
+
+A range in `$elemMatch` still bounds one end. With `due: [1, 99]` inside an element, both conditions hold and no key lies between them, and an index does not record which part of a path held an array.

@@ -7,7 +7,7 @@
 namespace underway::aggregate {
 
 // The array `stages` as a document with one field for each stage. Shorthands are spelled out, and
-// each condition that the stages before it cannot affect moves to the front, where a plan sees it.
+// conditions, sorts and pages move to the front if they can, where a plan sees them.
 bson::Document Rewrite(bson::View stages, const expr::Variables& variables);
 
 }  // namespace underway::aggregate

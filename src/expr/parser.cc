@@ -188,6 +188,15 @@ class Parser {
     if (name == "CURRENT" || name == "ROOT") return std::make_unique<PathNode>(nullptr, 0, path);
     NodePtr value = ResolveConstant(name);
     if (path.empty()) return value;
+    if (std::optional<Value> field = variables_.Find(name)) {
+      // Short of an array on the way, a field of a variable is as constant as the variable.
+      auto part = path.begin();
+      for (; part != path.end() && !field->is(Type::kArray); ++part) {
+        if (Operation* const op = Operation::Current()) op->Tick(std::ssize(field->bytes()) / 4096);
+        field = field->is(Type::kDocument) ? field->AsView()[*part] : Value();
+      }
+      if (part == path.end()) return std::make_unique<ConstantNode>(*field, variables_);
+    }
     return std::make_unique<PathNode>(std::move(value), 0, path);
   }
 

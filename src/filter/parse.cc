@@ -70,6 +70,17 @@ bool HasExpression(const Node& node) {
   return node.op == Op::kExpr || std::ranges::any_of(node.children, HasExpression);
 }
 
+// Whether an expression is a $or of few operands, or a $and with such an operand.
+bool HasShortOr(Value spec) {
+  constexpr size_t kMaxOperands = 32;
+  if (!spec.is(Type::kDocument) || spec.AsView().Count() != 1) return false;
+  const auto [name, operands] = spec.AsView().front();
+  if (!operands.is(Type::kArray) || operands.AsView().Count() > kMaxOperands) return false;
+  return name == "$or" ? !operands.AsView().empty()
+                       : name == "$and" &&
+                             std::ranges::any_of(operands.AsView(), HasShortOr, &Element::value);
+}
+
 // Joins nodes by kAnd or kOr, keeping the shapes that node.h promises. One node needs no vector.
 // The parts of a nested junction come last, as on MongoDB, where that can decide `$`.
 // Expressions come after those, so that the conditions that guard them spare them their errors.
@@ -188,7 +199,18 @@ class Parser {
     if (variables_ == nullptr) {
       Fail(Code::kBadValue, "$expr can only be applied to the top-level document");
     }
-    expr::Expression expression = expr::Expression::Parse(element.value, *variables_);
+    return Expression(element.value);
+  }
+
+  // A short $or becomes one of the filter's own, each of whose branches can have an index.
+  Node Expression(Value spec) const {
+    if (HasShortOr(spec)) {
+      const auto [name, operands] = spec.AsView().front();
+      Junction junction(name == "$or" ? Op::kOr : Op::kAnd);
+      for (const Element& operand : operands.AsView()) junction.Add(Expression(operand.value));
+      return junction.Finish();
+    }
+    expr::Expression expression = expr::Expression::Parse(spec, *variables_);
     memory_.Add(MemoryCharge::kStepBytes + kCopies * expression.ComparedBytes());
     return CompiledNode(Op::kExpr, {}, {.expression = std::move(expression)});
   }

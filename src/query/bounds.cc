@@ -1,7 +1,6 @@
 #include "query/bounds.h"
 
 #include <algorithm>
-#include <cctype>
 #include <iterator>
 #include <utility>
 
@@ -9,6 +8,7 @@
 #include "base/operation.h"
 #include "bson/key.h"
 #include "filter/filter.h"
+#include "query/regex_prefix.h"
 
 namespace underway::query {
 namespace {
@@ -330,32 +330,6 @@ bool Implies(const Node& given, const Node& wanted) {
   if (wanted.op == Op::kOr) return std::ranges::any_of(wanted.children, implied);
   if (given.op == Op::kAnd) return std::ranges::any_of(given.children, implies);
   return LeafImplies(given, wanted);
-}
-
-std::string RegexPrefix(std::string_view pattern, std::string_view options) {
-  constexpr std::string_view kSpecial = "^$.[]()*+?{}\\";
-  if (options.find_first_of("imx") != std::string_view::npos || !pattern.starts_with('^') ||
-      pattern.find('|') != std::string_view::npos) {
-    return "";
-  }
-  std::string prefix;
-  size_t at = 1;
-  for (; at < pattern.size(); ++at) {
-    if (pattern[at] == '\\' && at + 1 < pattern.size() &&
-        std::ispunct(static_cast<unsigned char>(pattern[at + 1])) != 0) {
-      ++at;
-    } else if (kSpecial.find(pattern[at]) != std::string_view::npos) {
-      break;
-    }
-    prefix.push_back(pattern[at]);
-  }
-  // A quantifier can make the last character optional, even from behind a comment or an empty
-  // quotation. The character may take several bytes.
-  if (at < pattern.size() && std::string_view("$.[+").find(pattern[at]) == std::string_view::npos) {
-    while (!prefix.empty() && (prefix.back() & 0xc0) == 0x80) prefix.pop_back();
-    if (!prefix.empty()) prefix.pop_back();
-  }
-  return prefix;
 }
 
 }  // namespace underway::query

@@ -51,7 +51,4 @@ bool ContainsNull(const Intervals& intervals);
 // True only if every document that matches `given` matches `wanted`.
 bool Implies(const filter::Node& given, const filter::Node& wanted);
 
-// Text that every string matched by the pattern begins with. Perhaps less than could be said.
-std::string RegexPrefix(std::string_view pattern, std::string_view options);
-
 }  // namespace underway::query

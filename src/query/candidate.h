@@ -83,6 +83,12 @@ struct Goal {
 
 using FieldBounds = absl::InlinedVector<Intervals, 2>;
 
+// One child of a $or.
+struct Clause {
+  const filter::Node* disjunction;
+  size_t position;
+};
+
 struct Candidate {
   Table table;
   // In ascending keys, for the table's first fields. The rest are not bounded.
@@ -112,9 +118,12 @@ struct Candidate {
   bool covers_sort = false;
   bool covers_output = false;
 
-  // If set, the union of `branches`, one for each child of this $or, and nothing above applies.
+  // If set, the union of `branches`: one for each child of this $or, or of a $or inside that. Of
+  // the above, only `narrows_scan`, `ordered` and `reordered` apply.
   const filter::Node* disjunction = nullptr;
   std::vector<Candidate> branches;
+  bson::View merged_by;             // the sort, if it is ordered
+  std::vector<Clause> clauses;      // of a branch, from the innermost
   bool has_other_branches = false;  // which sizes might favour
 
   // Whether each of the table's fields is held to a list of values.

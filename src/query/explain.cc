@@ -17,7 +17,7 @@ using bson::Document;
 constexpr size_t kMaxIntervalsShown = 200;
 
 std::string_view ScanName(const Candidate& candidate) {
-  if (candidate.disjunction != nullptr) return "OR";
+  if (candidate.disjunction != nullptr) return candidate.ordered ? "SORT_MERGE" : "OR";
   if (IsCollectionScan(candidate)) return "COLLSCAN";
   if (candidate.table.clustered()) return "CLUSTERED_IXSCAN";
   if (candidate.table.by_id() && candidate.bounds.size() == 1 && OnePoint(candidate.bounds[0])) {

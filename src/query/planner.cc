@@ -22,6 +22,7 @@ using filter::Node;
 constexpr size_t kMaxCandidates = 6;
 constexpr size_t kMaxWithRivals = 8;
 constexpr size_t kMaxUnionBranches = 10'000;
+constexpr size_t kMaxMergedBranches = 16;  // Each holds a document.
 
 bool IsAtMostOne(const Candidate& candidate) {
   if (std::ranges::any_of(candidate.bounds, &Intervals::empty)) return true;
@@ -59,9 +60,12 @@ bool NarrowsEveryFieldOf(const Candidate& better, const Candidate& other) {
 
 // Given that `better` has the greater merit.
 bool Dominates(const Candidate& better, const Candidate& other) {
+  // One scan's bounds take in every combination of those of the branches.
+  const bool merges = other.disjunction != nullptr && other.ordered;
   const bool reads_less =
-      other.narrows_scan != 0 && ((other.narrows_reads & ~better.narrows_reads) != 0 ||
-                                  (other.covers_output && !better.covers_output));
+      merges ? !better.exact
+             : other.narrows_scan != 0 && ((other.narrows_reads & ~better.narrows_reads) != 0 ||
+                                           (other.covers_output && !better.covers_output));
   return IsAtMostOne(better) ||
          ((other.narrows_scan & ~better.narrows_scan) == 0 && (better.ordered || !other.ordered) &&
           !reads_less && NarrowsEveryFieldOf(better, other));
@@ -127,37 +131,69 @@ std::vector<Candidate> ListScans(const Goal& goal) {
   return candidates;
 }
 
-// Adds the best scan that is narrowed by the branch itself. False if there is none.
-bool AddBranch(const Goal& goal, const Node& branch, Candidate& whole) {
-  const Node& disjunction = *whole.disjunction;
-  Goal part{.collection = goal.collection, .ties = goal.ties};
-  for (const Node& node : branch.conjuncts()) part.conjuncts.push_back(&node);
-  const uint64_t own = (uint64_t{1} << std::min(part.conjuncts.size(), kMaxConjuncts)) - 1;
-  const bool with_rest = disjunction.children.size() * goal.filter_bytes <= kMaxCopiedFilterBytes;
-  if (with_rest) {
-    std::ranges::remove_copy(goal.conjuncts, std::back_inserter(part.conjuncts), &disjunction);
-  }
+std::optional<Candidate> PlanUnion(const Goal& goal, size_t conjunct, bool ordered);
+
+// The best scan that is narrowed by one of the first `own` conjuncts, or else the branches of a $or
+// among those. None if there is neither.
+std::vector<Candidate> PlanClause(const Goal& part, size_t own, Candidate& whole) {
   std::vector<Candidate> scans = ListScans(part);
-  std::erase_if(scans, [&](const Candidate& scan) { return (scan.narrows_scan & own) == 0; });
-  if (scans.empty()) return false;
+  std::erase_if(scans, [&](const Candidate& scan) {
+    return (scan.narrows_scan & ((uint64_t{1} << own) - 1)) == 0 || scan.ordered != whole.ordered;
+  });
+  if (scans.empty()) {
+    for (size_t i = 0; i < own; ++i) {
+      std::optional<Candidate> inner = PlanUnion(part, i, whole.ordered);
+      if (!inner) continue;
+      whole.has_other_branches = whole.has_other_branches || inner->has_other_branches;
+      return std::move(inner->branches);
+    }
+    return scans;
+  }
   Prune(scans);
-  AddRivals(part, scans);
+  if (!whole.ordered) AddRivals(part, scans);
   whole.has_other_branches = whole.has_other_branches || scans.size() > 1;
-  Candidate& best = goal.ties == Ties::kRepeatable ? scans.front() : Smallest(part, scans);
-  best.exact = best.exact && with_rest;
-  best.covers_filter = false;  // It is the whole filter that runs, not only this branch.
-  whole.branches.push_back(std::move(best));
-  return true;
+  Candidate& best = part.ties == Ties::kRepeatable ? scans.front() : Smallest(part, scans);
+  if (&best != &scans.front()) scans.front() = std::move(best);
+  scans.resize(1);
+  return scans;
 }
 
-std::optional<Candidate> PlanUnion(const Goal& goal, size_t conjunct) {
+// Each branch of an `ordered` one gives the goal's order.
+std::optional<Candidate> PlanUnion(const Goal& goal, size_t conjunct, bool ordered) {
   const Node& node = *goal.conjuncts[conjunct];
-  if (node.op != filter::Op::kOr || node.children.size() > kMaxUnionBranches) return std::nullopt;
-  Candidate result{.narrows_scan = uint64_t{1} << conjunct, .disjunction = &node};
-  for (const Node& branch : node.children) {
-    if (!AddBranch(goal, branch, result)) return std::nullopt;
+  const size_t most = ordered ? kMaxMergedBranches : kMaxUnionBranches;
+  if (node.op != filter::Op::kOr || node.children.size() > most) return std::nullopt;
+  Candidate whole{
+      .narrows_scan = uint64_t{1} << conjunct, .ordered = ordered, .disjunction = &node};
+  if (ordered) whole.merged_by = goal.sort;
+  const size_t copied_bytes = node.children.size() * goal.filter_bytes;
+  const bool with_rest = copied_bytes <= kMaxCopiedFilterBytes;
+  for (size_t i = 0; i < node.children.size(); ++i) {
+    Goal part{.collection = goal.collection,
+              .filter_bytes = std::min(copied_bytes, kMaxCopiedFilterBytes),
+              .sort = whole.merged_by,
+              .ties = goal.ties};
+    for (const Node& own : node.children[i].conjuncts()) part.conjuncts.push_back(&own);
+    const size_t own = std::min(part.conjuncts.size(), kMaxConjuncts);
+    if (with_rest)
+      std::ranges::remove_copy(goal.conjuncts, std::back_inserter(part.conjuncts), &node);
+    std::vector<Candidate> branches = PlanClause(part, own, whole);
+    if (branches.empty() || whole.branches.size() + branches.size() > most) return std::nullopt;
+    for (Candidate& branch : branches) {
+      branch.exact = branch.exact && with_rest;
+      branch.covers_filter = false;  // It is the whole filter that runs, not only this branch.
+      branch.clauses.push_back({&node, i});
+      whole.branches.push_back(std::move(branch));
+    }
   }
-  return result;
+  return whole;
+}
+
+// A merge reads ahead in each branch, where an expression might fail past the last result.
+bool MayMergeBranches(const Goal& goal) {
+  return !goal.sort.empty() && std::ranges::none_of(goal.conjuncts, [](const Node* node) {
+    return HasExpression(*node);
+  });
 }
 
 bool Names(bson::Value hint, std::string_view name, bson::View key) {
@@ -204,7 +240,7 @@ void AddUnionsBySize(const Goal& goal, std::vector<Candidate>& candidates) {
     if (listed != candidates.end() && !listed->has_other_branches) continue;
     Goal by_size = goal;
     by_size.ties = Ties::kAny;
-    std::optional<Candidate> other = PlanUnion(by_size, i);
+    std::optional<Candidate> other = PlanUnion(by_size, i, /*ordered=*/false);
     const auto does_as_well = [&](const Candidate& each) {
       return each.disjunction != nullptr ? std::ranges::equal(each.branches, other->branches, same)
                                          : Merit(each) >= Merit(*other) && Dominates(each, *other);
@@ -258,7 +294,12 @@ std::vector<Candidate> ListCandidates(const Goal& goal, bson::Value hint) {
   }
   candidates = ListScans(goal);
   for (size_t i = 0; i < std::min(goal.conjuncts.size(), kMaxConjuncts); ++i) {
-    if (auto found = PlanUnion(goal, i)) candidates.push_back(std::move(*found));
+    std::optional<Candidate> found = PlanUnion(goal, i, /*ordered=*/false);
+    if (!found) continue;
+    candidates.push_back(std::move(*found));
+    if (!MayMergeBranches(goal)) continue;
+    if (auto merged = PlanUnion(goal, i, /*ordered=*/true))
+      candidates.push_back(std::move(*merged));
   }
   if (candidates.empty()) candidates.push_back(NaturalScan(goal));
   if (candidates.size() > 1) Prune(candidates);

@@ -13,6 +13,7 @@
 #include "bson/key.h"
 #include "index/hint.h"
 #include "query/key_scan.h"
+#include "query/union_source.h"
 #include "query/usage.h"
 
 namespace underway::query {
@@ -260,39 +261,10 @@ class ScanSource : public Source {
   bool rebuilt_ = false;
 };
 
-// A document belongs to the first branch of the $or that it matches, so nothing need be remembered.
-class UnionSource : public Source {
- public:
-  UnionSource(const Candidate& candidate, SharedState& shared)
-      : candidate_(candidate), shared_(shared) {}
-
-  bool Advance(Operation& op) override {
-    const std::vector<filter::Node>& clauses = candidate_.disjunction->children;
-    for (; branch_ < clauses.size(); ++branch_, source_.reset()) {
-      if (source_ == nullptr) source_ = OpenSource(candidate_.branches[branch_], shared_);
-      while (source_->Advance(op)) {
-        if (FirstMatch(*candidate_.disjunction, source_->Current(op)) == branch_) return true;
-      }
-      if (shared_.paused) return false;
-    }
-    return false;
-  }
-
-  bson::View Current(Operation& op) override { return source_->Current(op); }
-
-  size_t Park() override { return source_ != nullptr ? source_->Park() : 0; }
-
- private:
-  const Candidate& candidate_;
-  SharedState& shared_;
-  size_t branch_ = 0;
-  std::unique_ptr<Source> source_;
-};
-
 }  // namespace
 
 std::unique_ptr<Source> OpenSource(const Candidate& candidate, SharedState& shared) {
-  if (candidate.disjunction != nullptr) return std::make_unique<UnionSource>(candidate, shared);
+  if (candidate.disjunction != nullptr) return OpenUnion(candidate, shared);
   if (candidate.table.by_id() && candidate.only_points()) {
     return std::make_unique<IdSource>(candidate, shared);
   }

@@ -5,8 +5,8 @@
 
 #include "bson/builder.h"
 #include "bson/key.h"
-#include "filter/filter.h"
 #include "query/key_scan.h"
+#include "query/union_source.h"
 
 namespace underway::query {
 namespace {
@@ -90,8 +90,8 @@ void TieOrder::Append(bson::View document, std::string_view doc_key, std::string
   if (by_fields_) {
     key += by_fields_->Of(document);
   } else if (irregular_ != nullptr && irregular_->disjunction != nullptr) {
-    // With $rand, a match may not match again.
-    const size_t branch = FirstMatch(*irregular_->disjunction, document).value_or(0);
+    const size_t branch = BranchOf(*irregular_, document);
+    backward_ = irregular_->branches[branch].direction == store::Direction::kBackward;
     bson::AppendKey(key, bson::OwnedValue::Int32(static_cast<int32_t>(branch)));
     AppendFirstEntry(irregular_->branches[branch], document, key);
   } else if (irregular_ != nullptr) {

@@ -6,6 +6,7 @@
 #include "bson/builder.h"
 #include "bson/json.h"
 #include "query/bounds.h"
+#include "query/regex_prefix.h"
 #include "unit/query/fixture.h"
 
 namespace underway::query {
@@ -395,6 +396,16 @@ TEST(RegexPrefixTest, KeepsOnlyWhatEveryMatchBeginsWith) {
       {"^a\\.b", "a.b"},  {"^aé*", "a"},    {"^a|b", ""},   {"^ab{0}", "a"},
       {"^ab(?#x)?", "a"}, {"^ab\\E?", "a"}, {"^ab$", "ab"}, {"^ab[cd]", "ab"}};
   for (const auto& [pattern, prefix] : prefixes) EXPECT_EQ(RegexPrefix(pattern, ""), prefix);
+  for (const char* pattern :
+       {R"(\Aa b)", R"(^\Qa b\E)", R"(^\Qa b)", R"(^a\ b\d)", R"(^\Qa bc\E?)", R"(^a bc\Q\E*)",
+        "(?s)^a b", "(?-mix:^a b)", "^a b(c|d)", "^a b(c|d)[e]"}) {
+    EXPECT_EQ(RegexPrefix(pattern, ""), "a b") << pattern;
+  }
+  for (const char* pattern : {"(?i)^a", "(?m:^a)", "(?:^a)?b", "(?:^a|b)", "(?:^a)|b", "^a(b)|c",
+                              "^a[(]|b", R"(^a\(|b)", R"(^a\Q(\E|b)", "^a(?x)#(\n|b"}) {
+    EXPECT_EQ(RegexPrefix(pattern, ""), "") << pattern;
+  }
+  EXPECT_EQ(RegexPrefix(R"(\Aa\|b)", "m"), "a|b");
   for (const char* options : {"i", "m", "x"}) EXPECT_EQ(RegexPrefix("^abc", options), "");
 }
 

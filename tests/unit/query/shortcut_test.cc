@@ -134,7 +134,8 @@ Document RandomPipeline(Workload& workload) {
          "{'$unwind': {'path': '$b', 'preserveNullAndEmptyArrays': true}}", "{'$set': {'b': '$c'}}",
          "{'$set': {'a.x': 1}}", "{'$unset': 'a.y'}", "{'$project': {'a': 1, 'c': '$b'}}",
          "{'$project': {'_id': 0, 'a.x': 1, 'b': 1}}", "{'$project': {'c': 0}}",
-         "{'$replaceWith': {'a': '$b', 'b': '$a'}}"}));
+         "{'$replaceWith': {'a': '$b', 'b': '$a'}}", "{'$set': {'c': '$a.x'}}",
+         "{'$replaceWith': {'a': {'x': '$c'}, 'c': '$b.x'}}"}));
     stages.Push(stage.view());
   }
   stages.PushOpen().Add("$match", workload.Filter().view()).Close();

@@ -258,6 +258,18 @@ std::pair<bson::Document, bson::Document> Workload::FilterAndSortForAnIndex() {
     }
   }
   if (index.key["_id"].missing() && random_.OneIn(2)) sort.Add("_id", sign);
+  if (random_.OneIn(3)) {
+    filter.OpenArray("$or");
+    for (int clauses = 2 + random_.Below(2); clauses > 0; --clauses) {
+      filter.PushOpen();
+      for (const auto& [path, direction] : index.key) {
+        filter.Open(path).Add(random_.Pick({"$eq", "$gt", "$lte"}), Scalar().value()).Close();
+        if (random_.OneIn(3)) break;
+      }
+      filter.Close();
+    }
+    filter.Close();
+  }
   return {filter.Finish(), sort.Finish()};
 }
 
