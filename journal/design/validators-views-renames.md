@@ -19,3 +19,11 @@ conflicts if a collection that it wrote is renamed, even when its snapshot could
 
 **Against MongoDB 7.0.34.** Of 1,200 random validators, half of them schemas, with ten documents each, all 12,000 verdicts agreed. The details of 1,392 of the 7,674 refusals differed.
 Those that were read were of schemas that no document can match, of a `$regex` beside another operator, and of empty or mixed arrays. Of 67 chosen cases, 62 had the same details, and are kept as a test.
+
+Rough times in ms, from three alternating runs through PyMongo, on one member with 100,000 documents. The machine was heavily loaded.
+
+| | MongoDB | Underway |
+|---|---|---|
+| Inserting them under a schema | 1,333, 1,216, 1,344 | 731, 1,246, 1,651 |
+| A count through a filtering view | 73, 83, 93 | 17, 13, 17 |
+| Joining 30 documents to a grouping view | 2,172, 2,275, 2,208 | 39, 41, 38 |

@@ -67,7 +67,8 @@ class Expansion {
   }
 
   void Count(size_t stages) {
-    if ((stages_ += stages) <= kMaxStages) return;
+    stages_ += stages;
+    if (stages_ <= kMaxStages) return;
     Fail(Code{7749501},
          "a pipeline may have at most {} stages, with those of its facets, joins and views",
          kMaxStages);
