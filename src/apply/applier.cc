@@ -202,6 +202,11 @@ struct Applier::State {
                entry.body);
   }
 
+  void Announce(std::span<const Committed> entries) {
+    const std::lock_guard lock(listeners_mutex);
+    for (const EntriesListener& listener : entries_listeners) listener(entries);
+  }
+
   store::Store& store;
   Pool helpers;
   const size_t least_share;
@@ -223,6 +228,7 @@ struct Applier::State {
   Pins pins;
   std::mutex listeners_mutex;
   std::vector<Listener> listeners;
+  std::vector<EntriesListener> entries_listeners;
 };
 
 Applier::Applier(store::Store& store, int threads, size_t least_share)
@@ -247,9 +253,18 @@ void Applier::Apply(std::span<const Committed> entries) {
     finished.Restore();
   }
   s.FinishRun(position);
+  if (!entries.empty()) s.Announce(entries);
 }
 
-void Applier::OnInstalled() { state_->LoadStamp(); }
+void Applier::OnInstalled() {
+  state_->LoadStamp();
+  state_->Announce({});
+}
+
+void Applier::OnEntries(EntriesListener listener) {
+  const std::lock_guard lock(state_->listeners_mutex);
+  state_->entries_listeners.push_back(std::move(listener));
+}
 
 const RecentStamps& Applier::stamps() const { return state_->stamps; }
 

@@ -34,6 +34,9 @@ class Applier {
   // the catalog. It must not block. Listeners stay until the applier ends.
   using Listener = std::function<void(const std::shared_ptr<const store::Snapshot>&)>;
   void OnCatalogChange(Listener listener);
+  // The same after each Apply, with its entries. With none, the store has been replaced.
+  using EntriesListener = std::function<void(std::span<const Committed>)>;
+  void OnEntries(EntriesListener listener);
 
   // The newest snapshot if only ticks have been applied since `position`, or else null.
   std::shared_ptr<const store::Snapshot> UnchangedSince(Position position) const;

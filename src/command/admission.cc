@@ -4,6 +4,7 @@
 
 #include "apply/applier.h"
 #include "base/coding.h"
+#include "command/change_streams.h"
 #include "command/service.h"
 #include "command/transactions.h"
 #include "member/member.h"
@@ -41,6 +42,8 @@ void Authorize(const Call& call) {
 }
 
 void Read(Call& call) {
+  // It reads no snapshot, and it waits, which a handler that may run again in a pool cannot.
+  if (OpensChangeStream(call.request())) return OpenChangeStream(call);
   if (call.request().in_transaction) {
     call.set_snapshot(call.member().writer().transactions().Read(TransactionOf(call)));
   } else if (call.request().snapshot_read) {

@@ -4,6 +4,7 @@
 #include <limits>
 #include <set>
 
+#include "command/change_streams.h"
 #include "command/counters.h"
 #include "command/service.h"
 #include "command/transactions.h"
@@ -91,6 +92,9 @@ bool NextBatch(Call& call, Cursor& cursor) {
 }
 
 void GetMore(Call& call) {
+  if (call.service().cursors().IsChangeStream(ToInteger(call.request().body.front()))) {
+    return GetMoreChanges(call);
+  }
   // A stream cannot go on after it was cut short, so there is no first try on the network thread.
   call.op().RequirePool();
   counters::get_mores.Add();

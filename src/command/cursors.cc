@@ -4,6 +4,7 @@
 
 #include "base/coding.h"
 #include "base/error.h"
+#include "watch/stream.h"
 #include "wire/connection.h"
 
 namespace underway::command {
@@ -15,7 +16,7 @@ constexpr size_t kSmallCursorBytes = 16 << 10;
 
 // Returns the memory that the cursor holds while it waits.
 size_t Park(Cursor& cursor) {
-  const size_t held = cursor.stream->Park();
+  const size_t held = cursor.changes ? cursor.changes->Park() : cursor.stream->Park();
   if (Operation* const op = Operation::Current()) cursor.accounts.push_back(op->memory());
   std::erase_if(cursor.accounts, [](const auto& account) { return account->bytes() == 0; });
   size_t charged = 0;
@@ -116,6 +117,12 @@ void Cursors::Return(int64_t id, Cursor& cursor) {
   entry.last_used = Clock::now();
 }
 
+bool Cursors::IsChangeStream(int64_t id) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_.find(id);
+  return found != entries_.end() && found->second.cursor->changes;
+}
+
 void Cursors::Touch(const Match& match) {
   const std::lock_guard lock(mutex_);
   for (auto& [id, entry] : entries_) {
@@ -155,7 +162,9 @@ void Cursors::Expire(Clock::time_point now) {
   FreeEnded();
   timed_out_ += CloseWhere([&](const Entry& entry) {
     const Clock::duration idle = entry.cursor->patient ? kSessionTimeout : limits_.idle;
-    return now - entry.opened > limits_.lifetime || (!entry.in_use && now - entry.last_used > idle);
+    // The lifetime is for snapshots, and a change stream has none.
+    const bool too_old = !entry.cursor->changes && now - entry.opened > limits_.lifetime;
+    return too_old || (!entry.in_use && now - entry.last_used > idle);
   });
 }
 

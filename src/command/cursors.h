@@ -22,6 +22,10 @@
 #include "query/stream.h"
 #include "runtime/shares.h"
 
+namespace underway::watch {
+class Stream;
+}
+
 namespace underway::command {
 
 struct Cursor {
@@ -40,6 +44,7 @@ struct Cursor {
   std::vector<std::shared_ptr<const MemoryAccount>> accounts;  // That the stream is charged to.
   MemoryHold undrawn;                                          // What it has beyond that.
   std::unique_ptr<query::Stream> stream;                       // Null once it was freed.
+  std::shared_ptr<watch::Stream> changes;    // Of a change stream, in place of that.
   std::optional<bson::Document> held_over;   // Read, and too large for the last batch.
   std::optional<Clock::duration> time_left;  // Of maxTimeMS, which counts all of its batches.
 };
@@ -66,6 +71,8 @@ class Cursors {
   std::shared_ptr<Cursor> Borrow(int64_t id, std::string_view ns, std::string_view owner,
                                  std::string_view session);
   void Return(int64_t id, Cursor& cursor);
+
+  bool IsChangeStream(int64_t id) const;
 
   using Match = std::function<bool(const Cursor&)>;
   // Starts the idle time of the cursors that match anew.

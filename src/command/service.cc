@@ -7,6 +7,7 @@
 #include "base/memory_account.h"
 #include "member/member.h"
 #include "store/store.h"
+#include "watch/streams.h"
 
 namespace underway::command {
 namespace {
@@ -26,6 +27,7 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
       spill_directory_(member.options().directory),
       topology_(std::make_shared<Topology>(member.replica())),
       cursors_(options.cursors),
+      streams_(std::make_unique<watch::Streams>(member)),
       parse_pool_("parse", options.query_threads / 2),
       query_pool_("query", options.query_threads),
       check_pool_("check", kCheckThreads),
@@ -70,6 +72,7 @@ void Service::Stop() {
   ForEachCall([this](int32_t /*operation_id*/, Call& call) {
     if (call.request().command->kind != Kind::kWrite && !Spares(call)) call.Interrupt();
   });
+  streams_->Stop();
   parse_pool_.Stop();
   disk_pool_.Stop();
   query_pool_.Stop();

@@ -25,6 +25,10 @@
 #include "runtime/timer.h"
 #include "wire/server.h"
 
+namespace underway::watch {
+class Streams;
+}
+
 namespace underway::command {
 
 // The release of MongoDB whose protocol this is.
@@ -66,6 +70,7 @@ class Service {
   UnconfirmedLogins& unconfirmed_logins() { return unconfirmed_logins_; }
   Topology& topology() { return *topology_; }
   Cursors& cursors() { return cursors_; }
+  watch::Streams& streams() { return *streams_; }
   FirstReads& first_reads() { return first_reads_; }
   WriteNumbers& write_numbers() { return write_numbers_; }
   ListingFence& listing_fence() { return listing_fence_; }
@@ -106,6 +111,7 @@ class Service {
   std::atomic<Clock::time_point> freed_connection_at_{};
   const std::shared_ptr<Topology> topology_;  // Shared with the replica's listener.
   Cursors cursors_;
+  const std::unique_ptr<watch::Streams> streams_;
   FirstReads first_reads_;
   WriteNumbers write_numbers_;
   ListingFence listing_fence_;

@@ -41,7 +41,10 @@ def fill(collection, count):
         ({"insert": "c", "documents": [{}], "writeConcern": {"w": 4}}, "4 members"),
         ({"create": "c", "capped": True}, "capped"),
         ({"create": "c", "timeseries": {"timeField": "t"}}, "time series"),
-        ({"aggregate": "c", "pipeline": [{"$changeStream": {}}], "cursor": {}}, "change streams"),
+        (
+            {"aggregate": "c", "pipeline": [{"$changeStream": {}}], "explain": True},
+            "change streams",
+        ),
         ({"createIndexes": "c", "indexes": [{"key": {"a": 1}}], "commitQuorum": 4}, "commitQuorum"),
         ({"mapReduce": "c"}, "mapReduce"),
     ],

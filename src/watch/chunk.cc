@@ -1,0 +1,87 @@
+#include "watch/chunk.h"
+
+#include "base/sort_distinct.h"
+#include "event/decoder.h"
+#include "store/store.h"
+
+namespace underway::watch {
+namespace {
+
+// With paths. Streams of further topics are told apart by their namespaces alone.
+constexpr size_t kMostTopics = 16;
+// For a chunk itself, and for each entry's end and hashes.
+constexpr size_t kChunkOverheadBytes = 1 << 10;
+constexpr size_t kEntryOverheadBytes = 64;
+
+void ForEachHash(Position position, std::string_view payload, const Topic& topic,
+                 const store::Snapshot* current, const auto& add) {
+  if (!effect::StampOf(payload)) return add(Interest::kEveryStream);  // Each must fail there.
+  event::Decoder decoder(position, payload);
+  if (decoder.wanted() != 0) return add(topic.HashOf(decoder.ns_of_pieces()));
+  store::Record record;
+  while (const event::Event* event = decoder.Next()) {
+    const bool looks_up = current != nullptr && event->Is(effect::Details::Verb::kUpdate);
+    const auto document = looks_up ? LookUp(*event, *current, record) : event->document;
+    if (const std::optional<uint64_t> hash = topic.HashOf(*event, document)) add(*hash);
+  }
+}
+
+}  // namespace
+
+void Chunk::Append(std::string_view payload) {
+  payloads_ += payload;
+  ends_.push_back(payloads_.size());
+}
+
+std::string_view Chunk::Payload(Position position) const {
+  CHECK(Holds(position));
+  const size_t number = position - first_;
+  const size_t begin = number == 0 ? 0 : ends_[number - 1];
+  return std::string_view(payloads_).substr(begin, ends_[number] - begin);
+}
+
+size_t Chunk::bytes() const {
+  return kChunkOverheadBytes + payloads_.capacity() + ends_.size() * kEntryOverheadBytes;
+}
+
+Position Chunk::Seek(Position from, const Interest& interest, const store::Store& store) const {
+  const Hashes& hashes = HashesOf(interest.topic, store);
+  Position found = end();
+  for (const uint64_t hash : interest.hashes) {
+    const auto next = std::ranges::lower_bound(hashes, std::pair(hash, from));
+    if (next != hashes.end() && next->first == hash) found = std::min(found, next->second);
+  }
+  return found;
+}
+
+const Chunk::Hashes& Chunk::HashesOf(const Topic& topic, const store::Store& store) const {
+  std::unique_lock lock(mutex_);
+  for (const auto& [known, hashes] : topics_) {
+    if (known == topic) return hashes;
+  }
+  if (topics_.size() >= kMostTopics && !topic.path.empty()) {
+    lock.unlock();
+    return HashesOf({topic.by_database, topic.by_collection}, store);
+  }
+  const std::shared_ptr<const store::Snapshot> current = topic.looks_up ? store.Current() : nullptr;
+  Hashes hashes;
+  hashes.reserve(ends_.size());
+  for (Position position = first_; position < end(); ++position) {
+    if (Payload(position).empty()) continue;
+    ForEachHash(position, Payload(position), topic, current.get(), [&](uint64_t hash) {
+      const std::pair item(hash, position);
+      if (hashes.empty() || hashes.back() != item) hashes.push_back(item);
+    });
+  }
+  SortDistinct(hashes);
+  return topics_.emplace_back(topic, std::move(hashes)).second;
+}
+
+std::optional<bson::View> LookUp(const event::Event& event, const store::Snapshot& snapshot,
+                                 store::Record& record) {
+  const store::CollectionView* collection = snapshot.Find(event.ns);
+  if (collection == nullptr || !collection->FindById(bson::Key(event.id), record)) return {};
+  return record.document();
+}
+
+}  // namespace underway::watch

@@ -1,0 +1,229 @@
+#include "watch/stream.h"
+
+#include "member/member.h"
+#include "store/store.h"
+#include "watch/start.h"
+
+namespace underway::watch {
+namespace {
+
+constexpr auto kTurn = std::chrono::milliseconds(5);
+// A network thread copies a batch, so it is kept well below the largest reply.
+constexpr size_t kBatchBytes = 4 << 20;
+// A smaller entry is decoded again for the next batch, so that a slow client holds no chunk.
+constexpr size_t kLeastHeldEntryBytes = 64 << 10;
+constexpr size_t kBytesPerTick = 8 << 10;
+
+Token WithPart(Token token, uint8_t part) {
+  token.part = part;
+  return token;
+}
+
+bool SameEvent(const Token& a, const Token& b) {
+  return a.position == b.position && a.number == b.number;
+}
+
+[[noreturn]] void FailNotFound(std::string_view why) {
+  Fail(Code::kChangeStreamFatalError, "cannot resume stream; the resume token was not found: {}",
+       why);
+}
+
+}  // namespace
+
+Stream::Stream(member::Member& member, std::shared_ptr<ChunkCache> cache, Spec spec)
+    : member_(member),
+      cache_(std::move(cache)),
+      generation_(cache_->generation()),
+      spec_(std::move(spec)) {
+  cache_->AddStream();
+}
+
+Stream::~Stream() { cache_->RemoveStream(); }
+
+void Stream::Start() {
+  variables_ = expr::Variables::FromLet(spec_.let);
+  stages_.emplace(spec_.pipeline, variables_);
+  interest_ = Interest::Of(spec_.scope, spec_.form, stages_->first_filters());
+  const store::Snapshot& now = SnapshotWith(0);
+  replica::Replica& replica = member_.replica();
+  if (spec_.after) {
+    token_ = *spec_.after;
+    if (token_.position > now.position() || (token_.position == 0 && token_.within_entry()) ||
+        token_.history_id != now.HistoryIdAt(token_.position)) {
+      FailNotFound("it is another set's, or of changes that a restore or a force has undone");
+    }
+  } else if (const std::optional<uint64_t> time = spec_.from_time) {
+    token_ = {*time, LastBefore(*time, now.position(), replica), Token::kBeforeTime};
+  } else {
+    token_ = {replica.ClusterTime(now.position()), now.position()};
+  }
+  next_ = token_.within_entry() ? token_.position : token_.position + 1;
+  chunk_ = cache_->Load(next_);  // Consumers test a token by opening a stream.
+}
+
+void Stream::CheckHistory() const {
+  if (!member_.replica().CanRead() || generation_ != cache_->generation()) {
+    Fail(Code::kNotPrimaryOrSecondary, "this member is recovering, or is not in the set");
+  }
+}
+
+bool Stream::Fill(Batch& batch, Operation& op) {
+  bool more = false;
+  try {
+    if (error_) throw Error(*error_);
+    if (!stages_) Start();
+    more = Read(batch, op);
+  } catch (const Error& error) {
+    error_ = error;
+  }
+  if (batch.count == 0) batch.token = token_;
+  batch.token.history_id = SnapshotWith(batch.token.position).HistoryIdAt(batch.token.position);
+  batch.last = invalidated_ && ready_.empty();
+  snapshot_.reset();
+  if (!decoder_) chunk_.reset();
+  CheckHistory();  // Last, since a copy of another store may have come meanwhile.
+  if (error_ && batch.count == 0) throw Error(*error_);
+  return more;
+}
+
+bool Stream::Read(Batch& batch, Operation& op) {
+  for (const Deadline end = Clock::now() + kTurn; batch.count < batch.most;) {
+    if (ready_.empty()) {
+      if (invalidated_ || !Step()) return false;
+      op.Tick();
+      if (ready_.empty() && Clock::now() > end) break;
+      continue;
+    }
+    const auto& [token, event] = ready_.front();
+    if (batch.count > 0 && batch.events.size() + event.bytes().size() > kBatchBytes) break;
+    op.Tick(static_cast<int64_t>(event.bytes().size() / kBytesPerTick));
+    batch.events.Push(event.view());
+    batch.token = token_ = token;
+    ++batch.count;
+    ready_.pop_front();
+  }
+  return true;
+}
+
+// Takes one event, one entry or one run of entries that are of no interest.
+bool Stream::Step() {
+  if (!decoder_) {
+    if (!chunk_ || !chunk_->Holds(next_)) chunk_ = cache_->Load(next_);
+    if (!chunk_) return false;
+    if (!SkipWithin(*chunk_)) return true;
+    decoder_.emplace(next_, chunk_->Payload(next_));
+  }
+  if (const event::Event* event = decoder_->Next()) {
+    Take(*event);
+  } else if (const Position wanted = decoder_->wanted(); wanted != 0) {
+    const std::shared_ptr<const Chunk> earlier = cache_->Load(wanted);
+    if (!earlier) return false;
+    decoder_->Supply(earlier->Payload(wanted));
+  } else {
+    decoder_.reset();
+    Pass({effect::StampOf(chunk_->Payload(next_))->ClusterTime(next_), next_});
+    ++next_;
+  }
+  return true;
+}
+
+// Returns whether it has come to an entry of interest, rather than to the chunk's end.
+bool Stream::SkipWithin(const Chunk& chunk) {
+  const Position from = std::exchange(next_, chunk.Seek(next_, interest_, member_.store()));
+  for (Position last = next_ - 1; last >= from; last = last - 1) {
+    const std::optional<Stamp> stamp = effect::StampOf(chunk.Payload(last));
+    if (!stamp) continue;
+    Pass({stamp->ClusterTime(last), last});
+    break;
+  }
+  return chunk.Holds(next_);
+}
+
+// Until the time at which it is to start, only the position moves.
+void Stream::Pass(const Token& token) {
+  if (token.time >= token_.time) {
+    token_ = token;
+  } else if (!token.within_entry()) {
+    token_ = {token_.time, token.position, Token::kBeforeTime};
+  }
+}
+
+bool Stream::HasWork() {
+  if (decoder_ || generation_ != cache_->generation()) return true;
+  while (cache_->Reached(next_)) {
+    const std::shared_ptr<const Chunk> chunk = cache_->Find(next_);
+    if (!chunk || SkipWithin(*chunk)) return true;
+  }
+  return false;
+}
+
+void Stream::Take(const event::Event& event) {
+  const Token token{.time = event.cluster_time,
+                    .position = next_,
+                    .number = event.number,
+                    .history_id = SnapshotWith(next_).HistoryIdAt(next_)};
+  if (WithPart(token, Token::kInvalidate) <= token_) return;
+  const bool shown = spec_.scope.Holds(event) && (spec_.form.expanded || !event::IsExpanded(event));
+  const bool given = SameEvent(token, token_) && token_.part != Token::kPassedOver;
+  // After a lookup, the same filter may have passed it before.
+  if (given && (!shown || (spec_.form.after != event::Image::kLookup &&
+                           stages_->AlwaysRejects(Describe(event, token))))) {
+    FailNotFound("its event is not one of this stream's");
+  }
+  if (shown && (token > token_ || (given && token_.part != Token::kWhole))) Show(event, token);
+  if (spec_.scope.EndsAt(event)) {
+    const Token last = WithPart(token, Token::kInvalidate);
+    bson::Builder out;
+    last.AddTo(out, "_id");
+    out.Add("operationType", "invalidate").Add("clusterTime", bson::Timestamp{token.time});
+    out.Add("wallTime", bson::Date{event.wall_ms});
+    for (bson::Document& each : stages_->Apply(out.Finish(), last)) {
+      ready_.emplace_back(last, std::move(each));
+    }
+    invalidated_ = true;
+  }
+  if (ready_.empty()) Pass(WithPart(token, invalidated_ ? Token::kInvalidate : Token::kPassedOver));
+}
+
+void Stream::Show(const event::Event& event, Token token) {
+  for (bson::Document& each : stages_->Apply(Describe(event, token), token)) {
+    // A fragment begins with its token and this field.
+    if ((++each.begin())->name == "splitEvent") token = Token::Parse(each["_id"].AsView());
+    if (token > token_) ready_.emplace_back(token, std::move(each));
+  }
+}
+
+bson::Document Stream::Describe(const event::Event& event, const Token& token) {
+  constexpr size_t kUsualFieldsBytes = 512;
+  store::Record record;
+  std::optional<bson::View> current;
+  const bool updates = event.Is(effect::Details::Verb::kUpdate);
+  if (updates && spec_.form.after == event::Image::kLookup) {
+    current = LookUp(event, SnapshotWith(token.position), record);
+  }
+  bson::Builder out;
+  out.Reserve(kUsualFieldsBytes +
+              (updates ? current : event.document).value_or(bson::View()).bytes().size());
+  token.AddTo(out, "_id");
+  event::AddFields(out, event, spec_.form, current);
+  return out.Finish();
+}
+
+const store::Snapshot& Stream::SnapshotWith(Position position) {
+  if (!snapshot_ || snapshot_->position() < position) snapshot_ = member_.store().Current();
+  return *snapshot_;
+}
+
+size_t Stream::Park() {
+  if (decoder_ && ready_.empty() && decoder_->wanted() == 0 && !decoder_->has_pieces() &&
+      chunk_->Payload(next_).size() < kLeastHeldEntryBytes) {
+    decoder_.reset();
+    chunk_.reset();
+  }
+  size_t bytes = spec_.pipeline.bytes().size() + spec_.let.bytes().size();
+  if (decoder_) bytes += chunk_->bytes() + decoder_->bytes();
+  for (const auto& [token, event] : ready_) bytes += event.bytes().size();
+  return bytes;
+}
+
+}  // namespace underway::watch
