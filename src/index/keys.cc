@@ -248,7 +248,6 @@ bool KeyGenerator::Expand(Keys& out, const Limits& limits) const {
     if (out.bytes_.size() > limits.key_bytes) return false;
     out.bytes_.clear();
     out.spans_.clear();
-    out.fits_only_as_distinct_ = true;
     why = EmitDistinct(expansion, most_bytes, out);
     if (out.bytes_.size() > limits.key_bytes) return false;
   }
@@ -273,7 +272,6 @@ bool KeyGenerator::Generate(bson::View document, Keys& out, const Limits& limits
   out.combinations_ = 0;
   out.multikey_ = 0;
   out.unindexable_ = Unindexable::kNo;
-  out.fits_only_as_distinct_ = false;
   if (partial_ && !partial_->Matches(document)) return true;
   if (FindHeads(document, out.slots_) || dotted_) return Expand(out, limits);
   Emit(out.slots_, out);

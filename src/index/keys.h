@@ -70,8 +70,6 @@ class Keys {
   // Bit i is set if the path of field i met an array.
   uint32_t multikey() const { return multikey_; }
   Unindexable unindexable() const { return unindexable_; }
-  // Releases before 0.4.0 count equal keys apart, and find this document unindexable.
-  bool fits_only_as_distinct() const { return fits_only_as_distinct_; }
 
  private:
   friend class KeyGenerator;
@@ -90,7 +88,6 @@ class Keys {
   size_t combinations_ = 0;
   uint32_t multikey_ = 0;
   Unindexable unindexable_ = Unindexable::kNo;
-  bool fits_only_as_distinct_ = false;
 };
 
 struct KeyField {

@@ -73,7 +73,6 @@ class Entries {
   uint32_t multikey() const { return multikey_; }
 
   // See index::Keys. Of an index's entries only.
-  bool fits_only_as_distinct() const { return keys_.fits_only_as_distinct(); }
   size_t repeats() const {
     return size_ > 0 && keys_.combinations() > size_ ? keys_.combinations() - size_ : 0;
   }

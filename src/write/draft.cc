@@ -104,9 +104,6 @@ std::optional<std::string> Draft::GetSession(std::string_view key) {
 
 void Draft::Stage(std::span<Edit> edits) {
   for (const Edit& edit : edits) {
-    if (edit.repeats_keys && basis_.set_version < kSetVersion4) {
-      Fail(Code::kBadValue, "equal index keys count as one only once every member runs 0.4.0");
-    }
     if (edit.adds_long_key) sequencer_.long_keys().AwaitRoom(*basis_.snapshot);
     if (edit.kind == Kind::kInsert && Get(edit.id_key)) {
       FailDuplicateId(basis_.ns, edit.document);
@@ -170,7 +167,6 @@ void Draft::Merge(Edit edit) {
   if (edit.sent) return;
   if (!LogsDetails()) edit.details.clear();
   if (edit.order == 0) edit.order = static_cast<uint32_t>(edits_.size() + superseded_.size() + 1);
-  if (basis_.set_version < kSetVersion5) edit.patch.clear();
   bytes_ += std::max<size_t>({edit.bytes(), edit.old_bytes, edit.entry_bytes / kEntryDiscount});
   const auto [place, added] = edited_.try_emplace(edit.id_key, edits_.size());
   if (added) {

@@ -34,7 +34,6 @@ Edit EffectOf(std::optional<bson::View> old, std::optional<bson::Document> docum
   edit.claims = std::move(checked.claims);
   edit.entry_bytes = checked.entry_bytes;
   edit.adds_long_key = checked.adds_long_key;
-  edit.repeats_keys = checked.repeats_keys;
   edit.document = document ? std::move(*document) : bson::Builder().Add(old->front()).Finish();
   edit.id_key = bson::Key(edit.document.view().front().value);
   if (old) {

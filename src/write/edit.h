@@ -27,7 +27,6 @@ struct Edit {
   std::string patch;                         // Likewise.
   std::string details;                       // Likewise.
   size_t entry_bytes = 0;                    // See Rules::Checked.
-  bool repeats_keys = false;                 // Likewise.
   bool adds_long_key = false;                // Likewise.
   bool sent = false;  // In a piece. A draft only checks and records its claims.
 

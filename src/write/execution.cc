@@ -5,7 +5,6 @@
 
 #include "base/coding.h"
 #include "base/metrics.h"
-#include "base/set_version.h"
 #include "runtime/event_loop.h"
 #include "write/statement_record.h"
 
@@ -148,18 +147,15 @@ void Execution::Resume() {
 
 // Why a statement that is too large to be atomic must fail, if it must.
 std::optional<Error> Execution::RefusalOfJob() const {
-  // A leader of an earlier release would leave the job half done.
-  const bool possible = services_.replica.AllMembersRead(kSetVersion4);
-  if (possible && request_.may_run_as_job) return std::nullopt;
+  if (request_.may_run_as_job) return std::nullopt;
   return Error(
       Code::kTransactionTooLarge,
       fmt::format("the statement is too large to be atomic, and has changed nothing. One may "
                   "change {} documents, of {} MiB, and {} MiB of index entries. Split it by ranges "
-                  "of _id{}, or {}add comment: \"{}\" to run it as a job, which is not atomic",
+                  "of _id{}, or add comment: \"{}\" to run it as a job, which is not atomic",
                   services_.options.atomic_documents, services_.options.atomic_bytes >> 20,
                   kMaxAtomicEntryBytes >> 20,
-                  request_.verb == Verb::kDelete ? ", drop the collection" : "",
-                  possible ? "" : "upgrade every member to 0.4.0 or later and ", kRunAsJob));
+                  request_.verb == Verb::kDelete ? ", drop the collection" : "", kRunAsJob));
 }
 
 // Only the job knows what it has changed, so it answers a kill or a time limit itself.
@@ -276,7 +272,7 @@ bool Execution::List(Draft& draft, const Statement& statement, const StatementRe
                              .matched = result.matched,
                              .modified = result.modified + upserted,
                              .started_ms = request_.now_millis};
-  if (progress.changed() == 0 || !services_.replica.AllMembersRead(kSetVersion4)) return false;
+  if (progress.changed() == 0) return false;
   operation_.RequirePool();  // It may read the whole list.
   StageAtomic(draft, std::move(progress));
   return true;

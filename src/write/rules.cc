@@ -124,7 +124,6 @@ Rules::Checked Rules::Check(std::optional<bson::View> old,
     if (keys.unindexable() != index::Unindexable::kNo) {
       throw index::UnindexableError(keys.unindexable(), rule.index->spec.name);
     }
-    checked.repeats_keys = checked.repeats_keys || keys.fits_only_as_distinct();
     new_bytes += Cost(keys, place.new_bytes);
     if (std::max(old_bytes, new_bytes) > store::kMaxEntryBytes)
       FailTooCostly(new_bytes < old_bytes);

@@ -42,7 +42,6 @@ class Rules {
     std::vector<Claim> claims;
     // About the memory that apply takes for the index entries added and removed.
     size_t entry_bytes = 0;
-    bool repeats_keys = false;   // See index::Keys::fits_only_as_distinct.
     bool adds_long_key = false;  // Of over kLongKeyBytes.
   };
   // Throws if any index, even an unfinished one, cannot hold `document`, or if its entries or those

@@ -94,7 +94,7 @@ Sequenced Sequencer::Sequence(std::span<Part> parts, Batches& forgotten) {
   Trim(forgotten, parts.size());
   if (verdict != Verdict::kAccepted) return {verdict};
   if (std::string& payload = parts.front().submission.payload; !payload.empty()) {
-    if (timestamps_.Lapsed() && replica_.AllMembersRead(kSetVersion6)) {
+    if (timestamps_.Lapsed()) {
       timestamps_.Renew([this](std::string record) { Propose(std::move(record)); });
     }
     const Position position = Propose(std::move(payload));

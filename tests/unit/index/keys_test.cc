@@ -111,8 +111,6 @@ TEST(KeysTest, EqualKeysCountOnce) {
   index.Generate(LongTextBesideThreeValues(2 * kMaxKeysPerDocument), many);
   ASSERT_EQ(many.size(), 3);
   for (size_t i = 0; i < 3; ++i) EXPECT_TRUE(many[i] == few[i]);
-  EXPECT_TRUE(many.fits_only_as_distinct());
-  EXPECT_FALSE(few.fits_only_as_distinct());
 }
 
 TEST(KeysTest, ASortKeyEncodesALongFieldOnceAndObeysItsOperation) {
