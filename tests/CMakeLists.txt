@@ -2,16 +2,19 @@ find_package(GTest REQUIRED)
 find_library(LIB_rapidcheck rapidcheck REQUIRED)
 
 # A suite that takes minutes runs as several processes, each with a share of its tests. Their number
-# is prime, so that the slowest parameter of each test does not fall to the same one.
-set(LONG_SUITES apply crash job query replica sort store)
+# is prime, so that the slowest parameter of each test does not fall to the same one. The later a
+# suite is in this list, the longer its shares take, and the sooner they start.
+set(LONG_SUITES sort replica store apply query crash job)
 function(add_suite name)
   if(NOT name IN_LIST LONG_SUITES)
     add_test(NAME ${name} COMMAND ${name}_test)
     return()
   endif()
+  list(FIND LONG_SUITES ${name} rank)
+  math(EXPR cost "10 + ${rank}")
   foreach(shard RANGE 6)
     add_test(NAME ${name}_${shard} COMMAND ${name}_test)
-    set_tests_properties(${name}_${shard} PROPERTIES COST 10 ENVIRONMENT
+    set_tests_properties(${name}_${shard} PROPERTIES COST ${cost} ENVIRONMENT
                          "GTEST_TOTAL_SHARDS=7;GTEST_SHARD_INDEX=${shard}")
   endforeach()
 endfunction()
