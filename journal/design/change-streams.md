@@ -20,3 +20,11 @@ change would have hidden states that consumers act on. Refusing a transaction wi
 **Many streams.** A thousand streams that each test 60,000 events a second would take many cores. Streams share chunks of entries, and each chunk
 hashes its events once for each path that a stream tests for equality. One thread moves all waiting streams past the entries that are not theirs.
 A filter with no such equality still looks at every event of its namespace.
+
+**Measured** on three cores of a busy machine, with one member and documents of 1 KB, so the figures are rough.
+
+- The first difference compared every field, and took 6.9% of the member's processor time in bulk `$inc` of the last of 22 fields. Skipping the
+  bytes that both versions begin with brought that to 3.5%. Such an update then took 9.6 to 10.5 µs, against 9.1 to 9.7 µs in 0.5.2.
+- One stream gave a backlog of inserts at 350,000 and 400,000 events a second, to a client that did not decode them. MongoDB 7.0 gave 52,000 and 49,000.
+- For 200 generated statements, batches and transactions, both gave the same 542 changes, with the same documents and images. MongoDB gave 10 more
+  events that changed nothing, such as for `$unset` of an element that was null. Some paths differed, for `$[]` and for pipelines.

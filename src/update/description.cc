@@ -29,6 +29,24 @@ std::string_view From(const Element& element, View container) {
   return {element.name.data() - 1, &container.bytes().back()};
 }
 
+// The offset of a field, or of the end, before which the two have the same fields.
+size_t SkipSameFields(View old, View now) {
+  constexpr size_t kFirstField = 4;
+  const char* const start = old.bytes().data();
+  const size_t most = std::min(old.bytes().size(), now.bytes().size());
+  size_t same = kFirstField;
+  while (same + 8 <= most && Load<uint64_t>(start + same) == Load<uint64_t>(&now.bytes()[same])) {
+    same += 8;
+  }
+  size_t offset = kFirstField;
+  for (const Element& field : old) {
+    const size_t end = field.value.bytes().data() + field.value.bytes().size() - start;
+    if (end > same) break;
+    offset = end;
+  }
+  return offset;
+}
+
 bool FitsInPath(std::string_view name) {
   return !name.empty() && name[0] != '$' && name.find('.') == std::string_view::npos;
 }
@@ -82,9 +100,11 @@ class Differ {
   // This and Elements return false if the container must be given whole.
   bool Fields(View old, View now, Place place) {
     absl::flat_hash_set<std::string_view> removed;
-    auto next = now.begin();
+    const size_t skipped = SkipSameFields(old, now);
+    View::Iterator next(&now.bytes()[skipped]);
     bool just_changed = false;
-    for (const Element& field : old) {
+    for (View::Iterator each(&old.bytes()[skipped]); each != old.end(); ++each) {
+      const Element& field = *each;
       if (just_changed && From(field, old) == From(*next, now)) return true;
       const bool kept = next != now.end() && next->name == field.name;
       just_changed = !kept || !next->value.Identical(field.value);
