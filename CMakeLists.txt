@@ -14,6 +14,11 @@ add_compile_options(-g1 -fno-omit-frame-pointer -Wall -Wextra -Werror
 add_compile_definitions(SPDLOG_FMT_EXTERNAL BSON_STATIC PCRE2_CODE_UNIT_WIDTH=8
                         UNDERWAY_VERSION="${PROJECT_VERSION}")
 add_link_options(-fuse-ld=mold)
+if(SANITIZE)
+  # Without initialized thread-local data, mold 1.10 can begin the RELRO segment on a page that is
+  # not mapped, and the program then fails to load.
+  add_link_options(-Wl,-z,norelro)
+endif()
 if(SANITIZE STREQUAL "asan")
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all)
   add_link_options(-fsanitize=address,undefined)

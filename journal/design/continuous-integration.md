@@ -41,3 +41,7 @@ pytest-xdist hands out equal slices, so a list that is merely sorted by length w
 - **A unit test never ended**, which was [a real bug](../bugs/kb780-output-of-a-given-up-compaction.md).
 - **A new leader fell silent for 0.8 s** under TSan, once, with the machine about three times oversubscribed. Another was elected, and a fixture's `createUser` failed. Starvation
   is the likely cause, but was not shown. Many tests assume that no such election happens, which is why the graph leaves cores free.
+- **The simulator would not load under ASan**, at one commit. With no `.tdata`, mold 1.10 put `.tbss`, and so the start of RELRO, five bytes before a page that
+  began the next segment. Sanitizer builds now link without RELRO.
+- **A `getMore` that was meant to wait for a thread found one free**, once under ASan. `currentOp` lists a request while it is still on its network thread, so by
+  reading the test had not yet filled the pool. It now sends twice as many, and still fails on 0.5.2.

@@ -28,7 +28,9 @@ def test_a_get_more_whose_transaction_ends_while_it_waits_for_a_thread_is_transi
         return connections, admin.command(listing)["inprog"]
 
     with contextlib.ExitStack() as stack:
-        _, blockers = send(stack, {"find": "c", "filter": {"$expr": {"$lt": [zero, 0]}}}, THREADS)
+        # Each network thread may hold one that is listed and has yet to move to the pool.
+        endless = {"find": "c", "filter": {"$expr": {"$lt": [zero, 0]}}}
+        _, blockers = send(stack, endless, 2 * THREADS)
         [waiting], _ = send(stack, {"getMore": cursor, "collection": "c"} | transaction.fields, 1)
         assert transaction.abort(member)["ok"]
         time.sleep(3)  # Cursors are swept each second.
