@@ -45,3 +45,5 @@ pytest-xdist hands out equal slices, so a list that is merely sorted by length w
   began the next segment. Sanitizer builds now link without RELRO.
 - **A `getMore` that was meant to wait for a thread found one free**, once under ASan. `currentOp` lists a request while it is still on its network thread, so by
   reading the test had not yet filled the pool. It now sends twice as many, and still fails on 0.5.2.
+- **A `runAsJob` request was never listed**, once under TSan. By reading, the test's own listing overtook it, so the new fence refused it, as it must. The test now sends it
+  again as a driver does, and no longer takes a refused request for an open one.

@@ -2,6 +2,7 @@
 tests/faults/test_statements.py strikes it."""
 
 import datetime
+import select
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -216,6 +217,21 @@ def test_one_that_is_still_searching_is_listed(shared_set, db):
     wait_until(lambda: db.c.full_name not in listing())
 
 
+def send_until_listed(connection, command, is_listed):
+    """A request that a listing overtakes is refused, and a driver sends it again. A refused one
+    stays listed for 2 s, so only a longer silence shows that it is open."""
+
+    def is_open():
+        if not select.select([connection.socket], [], [], 2.5)[0]:
+            return is_listed()
+        assert connection.receive()["code"] == 262
+        connection.send(message(command))
+        return False
+
+    connection.send(message(command))
+    wait_until(is_open, "the open request")
+
+
 def test_one_that_waits_for_a_thread_is_listed(make_set):
     leader = make_set(1, ["--threads", 1]).leader()
     admin = leader.client.admin
@@ -230,8 +246,7 @@ def test_one_that_waits_for_a_thread_is_listed(make_set):
         delete = {"delete": "c", "deletes": [{"q": query, "limit": 0}], "$db": "test", **AS_JOB}
         expected = [*listed(), "test.c"]
         with Raw(leader) as connection:
-            connection.send(message(delete))
-            wait_until(lambda: listed() == expected, "the open request")
+            send_until_listed(connection, delete, lambda: listed() == expected)
 
     try:
         send(endless)
