@@ -1,8 +1,8 @@
 // Has RocksDB's flushes and compactions compress blocks of documents with BlockCompressor.
 //
 // This RocksDB takes no compressor, so the linker sends its one call of LZ4 here (--wrap, in
-// CMakeLists.txt). The format is LZ4's either way. RocksDB begins a fresh stream for each block, and
-// the store gives it no dictionary, so no block refers to anything outside itself.
+// CMakeLists.txt). The format is LZ4's either way. RocksDB begins a fresh stream for each block,
+// and the store gives it no dictionary, so no block refers to anything outside itself.
 #include <lz4.h>
 
 #include <optional>

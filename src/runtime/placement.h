@@ -1,5 +1,5 @@
-// Keeps a busy member's requests from waiting for a core. Each network thread gets a core to itself,
-// consensus, the log and apply share the rest, and upkeep runs in the idle class.
+// Keeps a busy member's requests from waiting for a core. Each network thread gets a core to
+// itself, consensus, the log and apply share the rest, and upkeep runs in the idle class.
 //
 // It does that only while the member keeps its cores busy and nothing else does. So it needs no
 // setting, and members that share cores are left to the kernel.
