@@ -73,6 +73,7 @@ The lists below say what each design note decided.
 - [Serving requests](design/serving-requests.md): Each network thread has one epoll loop, and runs short requests itself.
 - [epoll or io_uring](design/epoll-or-io-uring.md): epoll stays. io_uring gained 5% at the mixed peak, and would be a second loop to keep.
 - [Surviving a storm of new connections](design/reconnect-storms.md): TLS handshakes run in a pool, newest first, and an idle connection holds no buffer.
+- [Placing threads on cores, and a faster compressor for upkeep](design/placement-and-upkeep-compression.md): Shorter tails and cheaper flushes, but slower builds and the same peak.
 - [Making requests cheap](design/foreground-speed.md): A busy leader rests briefly to make larger batches, and the work went by processor time for each operation.
 - [Serving requests in rounds](design/request-rounds.md): A network thread does like work together, and keeps memory on one core.
 - [Pushing back](design/overload.md): A queue is limited to what its measured rate clears in the delay allowed.
