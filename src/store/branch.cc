@@ -18,28 +18,28 @@ Layout Finished(Layout layout) {
   return layout;
 }
 
-// With prefixes under which no store holds anything.
-Layout Emptied(Layout layout) {
-  constexpr uint32_t kBeyondAllStores = uint32_t{1} << 31;
-  for (Target& target : layout.live.targets) target.prefix.id |= kBeyondAllStores;
-  return layout;
-}
-
 }  // namespace
 
 Branch::Branch(std::shared_ptr<const Snapshot> base) : base_(std::move(base)), view_(base_) {}
 
 size_t Branch::bytes() const { return layer_ ? layer_->bytes() : 0; }
 
-void Branch::AddCollection(const CollectionView& later) {
+void Branch::AddCollection(const CollectionView& later, catalog::CollectionId id) {
   const CollectionSchema& collection = *later.snapshot().schema_->Find(later.definition().id);
+  std::shared_ptr<const catalog::Collection> definition = collection.definition;
+  if (id != definition->id) {
+    auto copy = std::make_shared<catalog::Collection>(*definition);
+    copy->id = id;
+    definition = std::move(copy);
+  }
   auto catalog = std::make_shared<catalog::Catalog>(view_->catalog());
-  catalog->Put(collection.definition);
+  catalog->Put(definition);
   auto schema = std::make_shared<Schema>(*view_->schema_);
   schema->catalog = std::move(catalog);
   // Under its own prefixes the base would show the tables that a job has ingested since.
-  schema->Put(std::make_shared<CollectionSchema>(collection.definition,
-                                                 Emptied(Finished(collection.layout)),
+  Layout layout = Finished(collection.layout);
+  for (Target& target : layout.live.targets) target.prefix.id = unused_prefix_++;
+  schema->Put(std::make_shared<CollectionSchema>(std::move(definition), std::move(layout),
                                                  *base_->database_, nullptr, MultikeyBits()));
   Publish(std::move(schema), view_->totals_);
 }

@@ -27,8 +27,8 @@ class Branch {
   // The memory of its changes.
   size_t bytes() const;
 
-  // Shows a collection that was made after the base, as empty.
-  void AddCollection(const CollectionView& later);
+  // Shows a collection that got its name after the base, as empty. view() must not have `id` yet.
+  void AddCollection(const CollectionView& later, catalog::CollectionId id);
   // At most one change for each document. If it throws, the branch is of no further use.
   void Write(catalog::CollectionId collection, std::span<const Change> changes);
 
@@ -39,6 +39,7 @@ class Branch {
   std::shared_ptr<const Snapshot> base_;
   std::shared_ptr<Layer> layer_;
   std::shared_ptr<const Snapshot> view_;
+  uint32_t unused_prefix_ = uint32_t{1} << 31;  // No store holds anything from here on.
 };
 
 }  // namespace underway::store

@@ -18,6 +18,8 @@ using Version = std::optional<bson::View>;
 
 // Of versions in the branch that later ones have replaced. With more, it is made again.
 constexpr size_t kMaxReplacedBytes = size_t{32} << 20;
+// No catalog reaches it. Only a transaction that cannot commit uses such ids.
+constexpr catalog::CollectionId kFirstUnusedId = catalog::CollectionId{1} << 62;
 
 Version ViewOf(const std::optional<bson::Document>& document) {
   return document ? Version(document->view()) : std::nullopt;
@@ -99,14 +101,14 @@ std::shared_ptr<const store::Snapshot> Transaction::Read() {
 store::Branch& Transaction::branch() {
   if (branch_) return *branch_;
   store::Branch made(snapshot_);
-  for (const auto& [id, newer] : newer_) made.AddCollection(*newer->FindCollection(id));
+  for (const auto& [id, newer] : newer_) made.AddCollection(*newer, id);
   for (const auto& [id, documents] : writes_) WriteTo(made, id, documents);
   branch_bytes_ = size_.written_bytes;
   return branch_.emplace(std::move(made));
 }
 
 const catalog::Collection& Transaction::DefinitionOf(catalog::CollectionId id) const {
-  return (newer_.contains(id) ? newer_.at(id) : snapshot_)->FindCollection(id)->definition();
+  return (newer_.contains(id) ? newer_.at(id).get() : snapshot_->FindCollection(id))->definition();
 }
 
 // Null if there is none, which `create` rules out.
@@ -118,10 +120,14 @@ const store::CollectionView* Transaction::Find(std::string_view ns, bool create)
   current->catalog().RefuseView(ns);
   const store::CollectionView* made = current->Find(ns);
   if (made == nullptr) throw MissingCollection{};
-  const catalog::CollectionId id = made->definition().id;
-  if (branch_->view()->FindCollection(id) != nullptr) FailConflict("a collection was renamed");
-  branch_->AddCollection(*made);
-  newer_[id] = std::move(current);
+  catalog::CollectionId id = made->definition().id;
+  if (branch_->view()->FindCollection(id) != nullptr) {
+    if (!doomed()) FailConflict("a collection was renamed");
+    // The snapshot has nothing under the new name, and the client may have no right to the old.
+    id = kFirstUnusedId + newer_.size();
+  }
+  branch_->AddCollection(*made, id);
+  newer_[id] = {std::move(current), made};
   return branch_->view()->Find(ns);
 }
 

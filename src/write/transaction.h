@@ -113,8 +113,8 @@ class Transaction {
   std::shared_ptr<const store::Snapshot> snapshot_;
   bool movable_ = true;
   std::optional<Error> conflict_;
-  // Snapshots that hold a collection which is newer than `snapshot_`.
-  std::map<catalog::CollectionId, std::shared_ptr<const store::Snapshot>> newer_;
+  // Collections whose names are newer than `snapshot_`, by their ids in the branch.
+  std::map<catalog::CollectionId, std::shared_ptr<const store::CollectionView>> newer_;
   std::map<catalog::CollectionId, Documents> writes_;
   std::map<catalog::CollectionId, std::vector<Edit>> superseded_;
   uint32_t last_order_ = 0;

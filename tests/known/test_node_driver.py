@@ -67,15 +67,3 @@ def test_first_reads_that_were_sent_together_see_one_snapshot(make_set):
         first = one.command(read)["cursor"]["firstBatch"]
         member.client.test.c.insert_one({})
         assert delayed.command(read)["cursor"]["firstBatch"] == first
-
-
-@known_bug("KB764", "a rename's conflict fails a statement, so the other branches run twice")
-def test_a_renames_conflict_is_reported_only_at_the_commit(make_set):
-    member, transaction = make_set(1).leader(), RawTransaction()
-    member.client.test.a.insert_one({})
-    with connect_as("nodejs", member) as connection:
-        connection.command({"find": "a"} | transaction.first_fields)
-        member.client.test.a.rename("b")
-        statement = connection.command(insert("b", "debit") | transaction.fields)
-        commit = connection.command({"commitTransaction": 1} | transaction.fields, "admin")
-    assert (statement.get("code"), commit.get("code")) == (None, 112)

@@ -41,6 +41,13 @@ class NodeTransaction:
         self.await_increment()
         return self
 
+    def upsert(self, collection, id_):
+        """Returns whether the document was there."""
+        change = {"query": {"_id": id_}, "update": {"$inc": {"n": 1}}, "upsert": True}
+        reply = self.connection.command({"findAndModify": collection} | change | self.fields)
+        assert reply["ok"], reply
+        return reply["lastErrorObject"]["updatedExisting"]
+
     def totals(self):
         reply = self.connection.command({"find": "c", "sort": {"_id": 1}} | self.fields)
         return [each["n"] for each in reply["cursor"]["firstBatch"]]
@@ -68,6 +75,38 @@ def test_and_after_a_drop(lone, totals, begin):
     late = begin()
     lone.client.test.c.drop()
     assert not late.increment("a").commits() and totals() == []
+
+
+@pytest.mark.parametrize("made_since", [False, True])
+def test_and_after_renames_which_show_it_nothing_under_the_new_names(
+    lone, totals, begin, made_since
+):
+    for name in "def":
+        lone.client.test[name].drop()
+    late, old = begin(), "d" if made_since else "c"
+    assert late.upsert(old, "a") == (not made_since)
+    for new in "ef":
+        lone.client.test[old].rename(new)
+        assert [late.upsert(new, "a"), late.upsert(new, "a")] == [False, True]
+        old = new
+    assert not late.commits()
+    assert lone.client.test.f.count_documents({"n": {"$ne": 0}}) == 0
+
+
+@pytest.mark.parametrize("change", ["made again", "replaced", "view", "validator"])
+def test_and_after_any_other_change_to_a_collection(lone, totals, begin, change):
+    test = lone.client.test
+    test.other.insert_one({})
+    late = begin()
+    if change == "replaced":
+        test.other.rename("c", dropTarget=True)
+    elif change == "validator":
+        test.command("collMod", "c", validator={"n": 0})
+    else:
+        test.c.drop()
+        test.create_collection("c", **({"viewOn": "other"} if change == "view" else {}))
+    assert late.upsert("c", "a") and not late.upsert("c", "new")
+    assert late.totals() == [1, 0, 1] and not late.commits()
 
 
 def test_and_after_a_deadlock(totals, begin):
