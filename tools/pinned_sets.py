@@ -33,6 +33,7 @@ class Layout:
     cache_gb: float
     hosts: tuple[str, ...] = ()  # A machine for each member. Without them, all are on loopback.
     secrets: Path | None = None  # A folder from `make_secrets`, for TLS and logins.
+    serve_flags: tuple[str, ...] = ()  # Further ones, for Underway.
 
     @property
     def addresses(self) -> list[str]:
@@ -90,6 +91,7 @@ class System:
             "--cache-mb": int(layout.cache_gb * 1024),
         }
         verb = ["serve", "--insecure"] if layout.hosts else ["serve"]
+        verb += layout.serve_flags
         if layout.secrets:
             verb.append("--auth")
             flags["--key-file"] = layout.secrets / "key"

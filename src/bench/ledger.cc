@@ -60,12 +60,13 @@ Mismatch Ledger::Entry::ObserveLeftOut(const std::function<bool(Version)>& match
   return fmt::format("invoice {} is left out at cluster time {}, but matches", id, floor);
 }
 
-std::optional<uint32_t> Ledger::FirmEntries::PickPlace(Random& random) const {
+std::optional<uint32_t> Ledger::FirmEntries::PickPlace(Random& random, double pick_from) const {
   const size_t live = entries.size() - oldest;
   if (live == 0) return std::nullopt;
   const double fraction = random.Fraction();
   const double squared = fraction * fraction;
-  return entries.size() - 1 - static_cast<size_t>(squared * squared * static_cast<double>(live));
+  const double age = pick_from > 0 ? fraction * pick_from : squared * squared;
+  return entries.size() - 1 - static_cast<size_t>(age * static_cast<double>(live));
 }
 
 std::optional<Handle> Ledger::FirmEntries::BeginChange(Firm firm, uint32_t place, Revision next) {
@@ -90,10 +91,10 @@ Handle Ledger::BeginInsert(Firm firm, InvoiceId id) {
   return *records.BeginChange(firm, records.entries.size() - 1, 1);
 }
 
-std::optional<Handle> Ledger::BeginUpdate(Firm firm, Random& random) {
+std::optional<Handle> Ledger::BeginUpdate(Firm firm, Random& random, double pick_from) {
   FirmEntries& records = firms_[firm];
   const std::lock_guard lock(records.mutex);
-  const auto place = records.PickPlace(random);
+  const auto place = records.PickPlace(random, pick_from);
   if (!place || records.entries[*place].latest >= kDeleted - 1) return std::nullopt;
   return records.BeginChange(firm, *place, records.entries[*place].latest + 1);
 }
@@ -124,10 +125,10 @@ Mismatch Ledger::Resolve(const Handle& write, Revision found) {
   return mismatch;
 }
 
-std::optional<Handle> Ledger::Pick(Firm firm, Random& random) {
+std::optional<Handle> Ledger::Pick(Firm firm, Random& random, double pick_from) {
   FirmEntries& records = firms_[firm];
   const std::lock_guard lock(records.mutex);
-  const auto place = records.PickPlace(random);
+  const auto place = records.PickPlace(random, pick_from);
   if (!place) return std::nullopt;
   return Handle{firm, *place, {records.entries[*place].id, kAbsent}};
 }

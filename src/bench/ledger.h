@@ -59,14 +59,15 @@ class Ledger {
 
   // Each starts a write, which `Acknowledge` ends. Ids rise. The last two may find no invoice.
   Handle BeginInsert(Firm firm, InvoiceId id);
-  std::optional<Handle> BeginUpdate(Firm firm, Random& random);
+  std::optional<Handle> BeginUpdate(Firm firm, Random& random, double pick_from = 0);
   std::optional<Handle> BeginDeleteOldest(Firm firm);
   void Acknowledge(const Handle& write, uint64_t cluster_time);
   // Ends a write that failed, once its invoice is known to be in `found`.
   Mismatch Resolve(const Handle& write, Revision found);
 
-  // Recent invoices are likelier: the newest tenth get over half of the picks.
-  std::optional<Handle> Pick(Firm firm, Random& random);
+  // Recent invoices are likelier: the newest tenth get over half of the picks. With `pick_from`, it
+  // picks evenly among that share of the newest instead.
+  std::optional<Handle> Pick(Firm firm, Random& random, double pick_from = 0);
   // `found` is kAbsent if the answer was empty.
   Mismatch CheckOne(const Handle& asked, Revision found, TimeBounds bounds);
   // The answer to "this firm's `limit` greatest ids", greatest first.
@@ -96,7 +97,7 @@ class Ledger {
     uint64_t latest_time = 0;
   };
   struct FirmEntries {
-    std::optional<uint32_t> PickPlace(Random& random) const;
+    std::optional<uint32_t> PickPlace(Random& random, double pick_from) const;
     std::optional<Handle> BeginChange(Firm firm, uint32_t place, Revision next);
 
     std::mutex mutex;

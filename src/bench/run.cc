@@ -12,12 +12,12 @@ namespace {
 
 using client::Client;
 
-bson::Document IndexOf(JobKind kind) {
+bson::Document IndexOf(JobKind kind, const Options& options) {
   return bson::FromJson(
       kind == JobKind::kUnique
           ? R"({"name": "unique_due", "key": {"firm": 1, "status": 1, "due": 1, "number": 1},
                 "unique": true})"
-          : R"({"name": "due", "key": {"firm": 1, "status": 1, "due": 1}})");
+          : R"({"name": "due", "key": )" + options.index_key + "}");
 }
 
 Seconds CpuTime() { return Seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC); }
@@ -41,7 +41,7 @@ class JobRunner {
 
   JobTimes Run(JobKind kind) && {
     times_.began = Clock::now();
-    kind == JobKind::kMigration ? Migrate() : Build(IndexOf(kind));
+    kind == JobKind::kMigration ? Migrate() : Build(IndexOf(kind, options_));
     return times_;
   }
 
@@ -144,7 +144,8 @@ bson::Document Run(Client& client, const Options& options, const Hooks& hooks) {
   const bool first = options.part.index == 0;
   for (const JobKind kind : {JobKind::kIndex, JobKind::kUnique}) {
     // Without a job of its own, it may be joining a build that another command began.
-    if (first && !options.jobs.empty()) DropIndexIfPresent(client, shared.ns, IndexOf(kind));
+    if (first && !options.jobs.empty())
+      DropIndexIfPresent(client, shared.ns, IndexOf(kind, options));
   }
 
   hooks.say(options.traffic.rate == 0

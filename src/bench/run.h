@@ -29,6 +29,7 @@ struct Options {
   Seconds before{10};         // Of normal traffic, against which the jobs' is measured.
   Seconds after{1};           // Of traffic after each job.
   std::vector<JobKind> jobs;  // One after another. Only the first generator runs them.
+  std::string index_key = R"({"firm": 1, "status": 1, "due": 1})";  // Of JobKind::kIndex.
   int64_t docs_per_second = 0;
   bool audit = true;
 };

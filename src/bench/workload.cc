@@ -10,7 +10,6 @@ namespace underway::bench {
 namespace {
 
 constexpr int32_t kLatestLimit = 10;
-constexpr double kByIdShare = 0.8;
 // A picked invoice may be busy, or its firm have none.
 constexpr int kMaxPicks = 8;
 
@@ -72,7 +71,7 @@ Workload::Workload(SharedState& shared, const Mix& mix, client::ClusterClock clo
     : shared_(shared),
       mix_(mix),
       clock_(std::move(clock)),
-      random_(~shared.invoices.dataset().seed, stream) {}
+      random_(~shared.invoices.dataset().seed ^ mix.seed, stream) {}
 
 // Without the index the whole firm is read, so the largest tenth of the firms are left out.
 bool Workload::BeginFindStatus(Session& session) {
@@ -94,19 +93,22 @@ void Workload::Begin(Session& session, Direction direction) {
   if (by_status && random_.Fraction() < mix_.status_share && BeginFindStatus(session)) return;
   const double dice = random_.Fraction();
   if (direction == kRead) {
-    session.kind = dice < kByIdShare ? Kind::kFindOne : Kind::kFindLatest;
+    session.kind = dice < mix_.by_id_share ? Kind::kFindOne : Kind::kFindLatest;
   } else {
     ++session.transactions;
-    const bool deletes = mix_.balanced && dice >= 0.75;
-    session.kind = dice < 0.5 ? Kind::kUpdate : deletes ? Kind::kDelete : Kind::kInsert;
+    const bool deletes = mix_.balanced && dice >= (1 + mix_.update_share) / 2;
+    session.kind = dice < mix_.update_share ? Kind::kUpdate
+                   : deletes                ? Kind::kDelete
+                                            : Kind::kInsert;
   }
   std::optional<Handle> target;
   const bool needs_invoice = session.kind != Kind::kFindLatest && session.kind != Kind::kInsert;
   for (int picks = 0; needs_invoice && !target && picks < kMaxPicks; ++picks) {
     const Firm firm = shared_.firms.Pick(random_);
-    if (session.kind == Kind::kFindOne) target = shared_.ledger.Pick(firm, random_);
-    if (session.kind == Kind::kUpdate) target = shared_.ledger.BeginUpdate(firm, random_);
-    if (session.kind == Kind::kDelete) target = shared_.ledger.BeginDeleteOldest(firm);
+    Ledger& ledger = shared_.ledger;
+    if (session.kind == Kind::kFindOne) target = ledger.Pick(firm, random_, mix_.pick_from);
+    if (session.kind == Kind::kUpdate) target = ledger.BeginUpdate(firm, random_, mix_.pick_from);
+    if (session.kind == Kind::kDelete) target = ledger.BeginDeleteOldest(firm);
   }
   if (target) {
     session.target = *target;

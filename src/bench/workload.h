@@ -1,7 +1,7 @@
 // What the traffic asks, and whether the answers are right. No I/O.
 //
 // Writes are half updates that change indexed fields, half inserts. Reads are 80% by _id, 20% a
-// firm's latest ten, unless Mix::status_share says otherwise. Requests are what a stock driver
+// firm's latest ten, unless the Mix says otherwise. Requests are what a stock driver
 // sends, one operation each.
 #pragma once
 
@@ -23,7 +23,11 @@ enum class Reads : uint8_t {
 
 struct Mix {
   double write_share = 1.0 / 6;
-  bool balanced = false;  // Half of the inserts become deletes of a firm's oldest invoice.
+  double update_share = 0.5;  // Of the writes.
+  double by_id_share = 0.8;   // Of the reads.
+  double pick_from = 0;       // See Ledger::Pick.
+  uint64_t seed = 0;          // So that a run on reused data need not repeat the last one's picks.
+  bool balanced = false;      // Half of the inserts become deletes of a firm's oldest invoice.
   // Of the reads: a small firm's invoices in one status, which the job's index answers. Half are
   // hinted to it, once its build has begun.
   double status_share = 0;

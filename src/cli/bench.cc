@@ -112,6 +112,18 @@ class Bench : public SetOptions {
         .add_option("--status-share", traffic.mix.status_share,
                     "The fraction of reads that the job's index answers; half are hinted")
         ->check(CLI::Range(0.0, 1.0));
+    command
+        .add_option("--update-share", traffic.mix.update_share,
+                    "The fraction of writes that update")
+        ->check(CLI::Range(0.0, 1.0));
+    command.add_option("--by-id-share", traffic.mix.by_id_share, "The fraction of reads by _id")
+        ->check(CLI::Range(0.0, 1.0));
+    command
+        .add_option("--pick-from", traffic.mix.pick_from,
+                    "Pick evenly among this fraction of the newest invoices; 0 favours the newest")
+        ->check(CLI::Range(0.0, 1.0));
+    command.add_option("--request-seed", traffic.mix.seed,
+                       "Changes the requests, but not the data");
     command.add_flag("--balance", traffic.mix.balanced, "Delete as many invoices as are inserted");
     command
         .add_option("--reads", reads_,
@@ -136,6 +148,7 @@ class Bench : public SetOptions {
                     "What runs under the traffic, in turn: index, unique, migrate or none")
         ->delimiter(',')
         ->check(CLI::IsMember(kJobs));
+    command.add_option("--index-key", options_.index_key, "The key of --job index, as JSON");
     AddRateLimit(command, options_.docs_per_second);
     AddSeconds(command, "--after", options_.after, "Seconds of traffic after the job");
     command.add_flag_callback(

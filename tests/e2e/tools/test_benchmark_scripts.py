@@ -38,3 +38,18 @@ def test_peak_compares_a_locked_set_with_a_plain_one(tmp_path):
             [*command, "--scratch", tmp_path, "--out", tmp_path], text=True
         )
     assert "| underway | locked |" in text and "| build: live, s |" in text
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="the generator needs its own core")
+def test_cold_reports_the_cost_of_each_step(tmp_path):
+    ports = Ports()
+    cores = len(os.sched_getaffinity(0)) - 1
+    command = [sys.executable, ROOT / "tools/cold.py", "beside", "hold", "rows", "--audit"]
+    command += ["--rate=300", "--documents=2000", "--seconds=1", "--warm-up=0", "--sessions=8"]
+    command += [f"--cores={cores}", f"--underway={BINARY}", f"--port={ports.first}"]
+    command += ["--cache-mb=32", "--loaded", tmp_path / "loaded", "--out", tmp_path]
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(ports.release)
+        text = subprocess.check_output(command, text=True)
+    for row in ("beside: hot p99 alone, ms", "hold: bytes for each write", "rows: live, s"):
+        assert f"| {row} |" in text
