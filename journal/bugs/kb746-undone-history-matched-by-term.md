@@ -17,6 +17,8 @@ of one force gets no vote from a log of another. Unit tests showed both gaps in 
 
 **Cost.** Eight bytes in each append and heartbeat.
 
-**Not covered.** If every member goes back to an old disk with no force, which is outside the guarantees, a disk of the undone
-history with a later term can win. The others then save their data before they copy it. Entries from before set version 7 have no id, and an election
-cannot tell apart two forces that were made in the same second.
+**Later.** Three narrow forms were left, and each now has a test in `history_test.cc`. A force draws a random id, so two in one second differ. A forced set's entries
+from before set version 7 are compared by their configuration. A verified voter names its last committed entry, and a candidate that lacks it does not count the vote.
+
+**Not covered.** If every member goes back to an old disk with no force, and a disk of the undone history returns while no member is verified, the two histories
+have equal claims, and the later term wins. The others save their data before they copy it. `tests/known` shows this. A log that was trimmed past the voters' last commit cannot be checked either.

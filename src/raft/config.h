@@ -48,6 +48,7 @@ struct Config {
   uint64_t base_id = 0;
   // Of the entry that holds this configuration, or in a log's base, of the base. See History.
   uint64_t history_id = 0;
+  uint64_t force_id = 0;  // Random, chosen by the last force. Zero before release 0.6.0.
 
   bool founded() const { return set_id != 0; }
   const ConfigMember* Find(std::string_view id) const;

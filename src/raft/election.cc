@@ -147,7 +147,15 @@ std::optional<uint64_t> Election::ForcedAt() const {
   const Config& config = node_.config();
   const bool forced = EpochOf(node_.index().last().term) > 0 && node_.log.state().knows_commit;
   if (!forced || config.set_version < kSetVersion7) return std::nullopt;
-  return config.time_base;
+  return config.time_base ^ config.force_id;
+}
+
+bool Election::Lacks(const CommittedEntry& entry) const {
+  const LogIndex& log = node_.index();
+  const auto [term, position] = entry.point;
+  if (forcing() || EpochOf(term) != EpochOf(log.last().term)) return false;
+  if (position < log.base().position) return false;
+  return !log.Has(entry.point) || log.FingerprintAt(position) != entry.fingerprint;
 }
 
 void Election::Ask(bool pre_vote, Term term) {
@@ -206,6 +214,10 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
                            ForcedAt().value_or(*request.forced_at) != *request.forced_at;
   reply.granted =
       free && up_to_date && !fenced && !other_force && !holds_more && !lapsed && !reply.other_seeds;
+  if (reply.granted && node_.verified &&
+      node_.index().ConfigAt(node_.commit).set_version >= kSetVersion7) {
+    reply.committed = {node_.commit_point(), node_.index().FingerprintAt(node_.commit)};
+  }
   backed_force_ |= request.forced && reply.granted;
   if (request.pre_vote || !reply.granted) return node_.Send(from, reply);
   took_part_in_force_ |= request.forced;
@@ -218,7 +230,7 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
 void Election::On(const MemberId& from, const Sender& sender, const VoteReply& reply) {
   std::optional<Poll>& poll = reply.pre_vote ? pre_vote_ : vote_;
   if (!poll || poll->term != reply.term || reply.candidate_nonce != node_.nonce) return;
-  if (reply.granted) {
+  if (reply.granted && !(reply.committed && Lacks(*reply.committed))) {
     poll->granted[from] = sender;
   } else if (reply.pre_vote) {
     poll->granted.erase(from);

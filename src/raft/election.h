@@ -66,9 +66,11 @@ class Election {
 
   void BeginForce(std::vector<MemberId> voters, const MemberId& sponsor);
   bool MayStand() const;
-  // The time base of the force that began this log's epoch, if any. Two forces can begin the same
-  // epoch, and the terms of their logs do not compare.
+  // Names the force that began this log's epoch, if any. Two forces can begin the same epoch,
+  // and the terms of their logs do not compare.
   std::optional<uint64_t> ForcedAt() const;
+  // If so, this log is of a history that the set has undone, whatever its terms.
+  bool Lacks(const CommittedEntry& entry) const;
   std::vector<MemberId> Asked(bool pre_vote) const;
   void Ask(bool pre_vote, Term term);
   void Stand(Term term);

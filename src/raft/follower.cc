@@ -27,7 +27,8 @@ Follower::Match Follower::Compare(LogPoint point, std::optional<uint64_t> histor
     return Match::kDiffers;
   }
   const uint64_t own_id = node_.index().HistoryAt(point.position).id;
-  diverged_ |= point.term != 0 && history_id.value_or(own_id) != own_id;
+  diverged_ |= point.term != 0 && history_id.value_or(own_id) != own_id &&
+               history_id != node_.index().FingerprintAt(point.position);
   if (diverged_) return Match::kDiffers;
   return point.term == 0 || own_id == 0 || history_id ? Match::kSame : Match::kUnknown;
 }

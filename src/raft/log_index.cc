@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/coding.h"
+#include "raft/node_state.h"
 
 namespace underway::raft {
 namespace {
@@ -132,6 +134,15 @@ const Config& LogIndex::ConfigAt(Position position) const {
 
 History LogIndex::HistoryAt(Position position) const {
   return {ConfigAt(position).set_id, *TermAt(position), Covering(histories_, position)->id};
+}
+
+uint64_t LogIndex::FingerprintAt(Position position) const {
+  const History history = HistoryAt(position);
+  if (history.id != 0 || EpochOf(history.term) == 0) return history.id;
+  const Config& config = ConfigAt(position);
+  uint64_t fingerprint = config.time_base;
+  for (const ConfigMember& member : config.members) fingerprint = Checksum(member.id, fingerprint);
+  return fingerprint;
 }
 
 LogBase LogIndex::BaseAt(Position position) const {

@@ -56,6 +56,9 @@ class LogIndex {
   // `position` is in [base, last].
   const Config& ConfigAt(Position position) const;
   History HistoryAt(Position position) const;
+  // Tells apart entries that have the same term and position in different histories. It is the
+  // history id. A forced set's entries from before set version 7 go by their configuration.
+  uint64_t FingerprintAt(Position position) const;
   LogBase BaseAt(Position position) const;
 
   // Whether the last Verify entry for `member` names another boot. Entries from before set version

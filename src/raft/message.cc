@@ -16,6 +16,8 @@ auto Fields(T& m) {
   using Plain = std::remove_const_t<T>;
   if constexpr (std::same_as<Plain, LogPoint>) {
     return std::tie(m.term, m.position);
+  } else if constexpr (std::same_as<Plain, CommittedEntry>) {
+    return std::tie(m.point, m.fingerprint);
   } else if constexpr (std::same_as<Plain, Sender>) {
     return std::tie(m.term, m.set_id, m.nonce, m.verified, m.empty_log, m.knows_commit);
   } else if constexpr (std::same_as<Plain, Profile>) {
@@ -81,6 +83,9 @@ class Encoder {
       if constexpr (std::same_as<T, VoteRequest>) {
         if (value.sponsor || value.forced_at) Put(value.sponsor);
         if (value.forced_at) Put(value.forced_at);
+      }
+      if constexpr (std::same_as<T, VoteReply>) {
+        if (value.committed) Put(value.committed);
       }
       if constexpr (std::same_as<T, HeartbeatReply>) {
         if (value.equipped_at) Put(value.equipped_at);
@@ -158,6 +163,9 @@ class Decoder {
       if constexpr (std::same_as<T, VoteRequest>) {
         if (!in_.done()) Get(value.sponsor);
         if (!in_.done()) Get(value.forced_at);
+      }
+      if constexpr (std::same_as<T, VoteReply>) {
+        if (!in_.done()) Get(value.committed);
       }
       if constexpr (std::same_as<T, HeartbeatReply>) {
         if (!in_.done()) Get(value.equipped_at);

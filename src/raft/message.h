@@ -41,12 +41,19 @@ struct VoteRequest {
   std::optional<uint64_t> forced_at;  // See Election::ForcedAt. From set version 7 on.
 };
 
+struct CommittedEntry {
+  LogPoint point;
+  uint64_t fingerprint = 0;  // See LogIndex::FingerprintAt.
+};
+
 struct VoteReply {
   bool pre_vote = false;
   Term term = 0;  // Of the request.
   uint64_t candidate_nonce = 0;
   bool granted = false;
   bool other_seeds = false;  // Refused because the two would found different sets.
+  // The last that a verified voter knows of. From set version 7 on, and only if granted.
+  std::optional<CommittedEntry> committed;
 };
 
 struct Append {
@@ -55,7 +62,7 @@ struct Append {
   LogPoint previous;
   Position commit = 0;
   std::vector<Entry> entries;
-  std::optional<uint64_t> history_id;  // Of `previous`. From set version 7 on.
+  std::optional<uint64_t> history_id;  // The fingerprint of `previous`. From set version 7 on.
 };
 
 struct AppendReply {
@@ -86,7 +93,7 @@ struct Heartbeat {
   uint64_t verify_nonce = 0;
   bool wants_profile = false;
   std::optional<ApplyProgress> apply;
-  std::optional<uint64_t> history_id;  // Of `commit`. From set version 7 on, and only with `apply`.
+  std::optional<uint64_t> history_id;  // As in Append, of `commit`. Only with `apply`.
 };
 
 // In place of `equipped_at`: the sender lacks a unique index, and has not caught up. No index takes

@@ -270,6 +270,7 @@ class Node::Machine {
     if (election.forcing()) {
       opening =
           ForcedConfig(state.config(), election.Voters(), state.log.last(), state.wall_seconds);
+      opening->force_id = state.random();
       if (!opening->founded()) opening->set_id = state.random() | 1;
     } else if (!state.config().founded()) {
       opening = FoundingConfig(state.options.seeds, state.random() | 1,

@@ -228,7 +228,7 @@ void Peer::Send(std::vector<Entry> entries, size_t bytes, bool probe) {
 std::optional<uint64_t> Peer::HistoryIdToSend(Position position, bool if_unasked) const {
   const bool reads = profile_.set_version == 0 ? if_unasked : ReadsSetVersion();
   if (!reads || node_.config().set_version < kSetVersion7) return std::nullopt;
-  return node_.index().HistoryAt(position).id;
+  return node_.index().FingerprintAt(position);
 }
 
 }  // namespace underway::raft

@@ -45,6 +45,7 @@ std::string EncodeConfig(const Config& config) {
   PutVarint(out, config.set_version);
   PutFixed(out, config.base_id);
   PutFixed(out, config.history_id);
+  PutFixed(out, config.force_id);
   return out;
 }
 
@@ -62,6 +63,7 @@ Config DecodeConfig(std::string_view bytes) {
   if (!in.done()) config.set_version = static_cast<int>(in.Varint());
   if (!in.done()) config.base_id = in.Fixed<uint64_t>();
   if (!in.done()) config.history_id = in.Fixed<uint64_t>();
+  if (!in.done()) config.force_id = in.Fixed<uint64_t>();
   return config;
 }
 

@@ -143,7 +143,6 @@ TEST(HistoryId, AnOldDiskOfAnotherForceWinsNoElectionWithItsLaterTerm) {
   const TestDisk before = set['a'].disk;
   const auto force_both = [&] {
     set.Stop("abcd");
-    set.wall_seconds += 100;
     for (const char name : {'a', 'b'}) {
       set[name].seeds = Names("ab");
       set.RestartWith(name, before);
@@ -165,6 +164,50 @@ TEST(HistoryId, AnOldDiskOfAnotherForceWinsNoElectionWithItsLaterTerm) {
   set.RestartWith('a', {});
   set.Tick(Cluster::kPatienceTicks);
   EXPECT_EQ(set.Data('a'), "kept");
+}
+
+TEST(HistoryId, ADiskOfAnUndoneHistoryCountsNoVerifiedVote) {
+  Cluster set;
+  set.Found("abc");
+  set.Tick(10);
+  const TestDisk before = set['a'].disk;
+  for (const auto& [from, to] : {std::pair('a', "b"), std::pair('b', "c"), std::pair('c', "a")}) {
+    set.node(from).TransferLeadership(to);
+    set.Tick(10);
+  }
+  const TestDisk undone = set['c'].disk;
+  for (const char name : {'a', 'b', 'c'}) set.RestartWith(name, before);
+  set.Elect('a');
+  set.Tick(10);
+  set.Write('a', "kept");
+  set.RestartWith('c', undone);
+  set['a'].abstains = set['b'].abstains = true;
+  set.Tick(Cluster::kPatienceTicks);
+  EXPECT_NE(set.node('c').role(), Role::kLeader);
+}
+
+TEST(HistoryId, ForcesFromBeforeSetVersion7AreToldApart) {
+  Cluster set;
+  for (const char name : {'a', 'b', 'c'}) set[name].set_version = kSetVersion6;
+  set.Found("abc");
+  set.Tick(10);
+  for (const char name : {'a', 'b'}) {
+    set.Stop("abc");
+    set.RestartUnderMark(name);
+    set.node(name).Force({MemberId(1, name)});
+    set.Tick(10);
+    set.Write(name, MemberId(1, name));
+    set[name].set_version = kSetVersion7;
+  }
+  set.RestartUnderMark('b');
+  set.Tick(10);
+  set.RestartUnderMark('a');
+  set.node('b').ChangeMembership({MembershipChange::Kind::kAddVoter, "a"});
+  for (int tick = 0; tick < 20; ++tick) {
+    set.node('b').Tick(set.wall_seconds);
+    set.Settle();
+  }
+  EXPECT_TRUE(set.node('a').diverged());
 }
 
 }  // namespace
