@@ -15,6 +15,7 @@ from model import fingerprint, totals
 from record import EXPECTED_CODES, read_record
 from sheet_rules import Sheets
 from snapshots import check_reads
+from stream_rules import HISTORY_LOST, check_streams
 from timelines import BookTimeline, ListTimeline, check_tickets
 from transfer_rules import TRANSACTION_CODES, check_transfers
 
@@ -54,6 +55,9 @@ class History:
                 expected |= TRANSACTION_CODES
             if type_ == "hash":
                 expected.add(NOT_PINNED)
+            if type_ == "watch":
+                expected.add(HISTORY_LOST)
+                self.counts["streams whose history was gone"] += event["code"] == HISTORY_LOST
             if event["code"] not in expected:
                 self.report("error", "no fault explains this error", event)
             if type_ not in WRITES:
@@ -126,8 +130,8 @@ class History:
         rows = max((sheet["rows"] for sheet in self.events["sheet"]), default=0)
         return Sheets(self.events["count"], rows, self._position_known_at, self.report)
 
-    def _check_reads(self):
-        books, lists, sheets = self._books(), self._lists(), self._sheets()
+    def _check_reads(self, books, lists):
+        sheets = self._sheets()
 
         def spans_of(read):
             if "way" in read:
@@ -157,6 +161,14 @@ class History:
                 self.report("lost write", "the list did not keep what this reply shows", append)
         writes = [append for append in self.events["append"] if "tokens" in append]
         check_reads(reads, writes, spans_of, self._boots(STALE_BOOTS), self.report)
+
+    def _check_streams(self, books, lists):
+        steps = self.events["changes"]
+        check_streams(steps, books, lists, self.report)
+        self.counts["events in streams"] = sum(len(step["changes"]) for step in steps)
+        self.counts["streams resumed"] = sum(
+            watch["resumes"] and "sent" in watch for watch in self.events["watch"]
+        )
 
     def _check_floods(self):
         for wave in self.events["flood"]:
@@ -233,7 +245,9 @@ class History:
         self.counts["scans resumed past a checkpoint"] = resumed
 
     def check(self):
-        self._check_reads()
+        books, lists = self._books(), self._lists()
+        self._check_reads(books, lists)
+        self._check_streams(books, lists)
         self._check_floods()
         self._check_audits()
         self._check_transfers()
@@ -261,6 +275,8 @@ class History:
         needed = [f"answers from a new index: {kind}" for kind in ("plain", "multikey", "unique")]
         needed += ["jobs aborted: duplicate", "jobs done: to 1", "jobs done: to 2"]
         needed += ["appends that the driver retried", "repeats of those writes"]
+        if self.events["changes"]:
+            needed += ["events in streams", "streams resumed"]
         needed += [
             "hashes compared",
             "backups read",

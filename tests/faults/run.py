@@ -101,7 +101,7 @@ def drive(arguments, hosts, run):
         if arguments.churn:
             workload = Churn(*common, migrates=arguments.churn == "migrations")
         else:
-            workload = Workload(*common, *parts, arguments.overloads)
+            workload = Workload(*common, *parts, arguments.overloads, streams=not arguments.older)
         workload.load()
         run(workload, time.monotonic() + 60 * arguments.minutes)
     finally:
@@ -126,6 +126,9 @@ def run_local(arguments):
     )
     for member in members.members if arguments.older else []:
         member.binary = str(arguments.older)
+    # The others must fetch old events from these.
+    for member in [] if arguments.older else members.members[::2]:
+        member.flags += [] if "--history-hours" in arguments.flags else ["--history-hours", "1"]
     network, disks = Network(members, arguments.seed), faulty_disks(members)
 
     def cause_faults(workload, deadline):

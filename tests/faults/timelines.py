@@ -8,7 +8,7 @@ import math
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from dataclasses import dataclass
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
 from model import DUPLICATE_KEY, evaluate, fingerprint, matches, totals
 
@@ -50,7 +50,7 @@ class BookTimeline(Timeline):
     """Only writes that changed something make a state."""
 
     def __init__(self, name, attempts, position_known_at, report):
-        self._changes = []
+        self.changes = []  # The (old, new) documents of each write.
         self._spans = {}
         self.holdings = []  # (ticket, _id, the write that took it, the one that gave it up)
         self.refusals = []  # (ticket, _id, write)
@@ -67,7 +67,7 @@ class BookTimeline(Timeline):
                 if write.position <= position_known_at(write.start):
                     report("order", f"{name}: a write is placed before an earlier reply", first)
                 writes.append(write)
-                self._changes.append(changes)
+                self.changes.append(changes)
         self._find_holdings(writes)
         super().__init__(name, writes, position_known_at)
 
@@ -93,7 +93,7 @@ class BookTimeline(Timeline):
 
     def _find_holdings(self, writes):
         held = {}
-        for write, changes in zip(writes, self._changes, strict=True):
+        for write, changes in zip(writes, self.changes, strict=True):
             for old, new in changes:
                 before, after = ((each or {}).get("ticket") for each in (old, new))
                 if before != after and before is not None:
@@ -115,7 +115,7 @@ class BookTimeline(Timeline):
     def _index_answers(self, query):
         spans = {summed: defaultdict(list) for summed in (False, True)}
         digests, since = {False: 0, True: 0}, 0
-        for state, changes in enumerate([*self._changes, None]):
+        for state, changes in enumerate([*self.changes, None]):
             signed = [
                 (sign, document)
                 for pair in changes or []
@@ -135,6 +135,10 @@ class BookTimeline(Timeline):
 class ListTimeline(Timeline):
     def __init__(self, name, tokens, appends, position_known_at, report):
         self._tokens = tokens
+        states = [
+            {"_id": name, "serial": name, "tokens": tokens[: n + 1]} for n in range(len(tokens))
+        ]
+        self.changes = [[pair] for pair in pairwise([None, *states])]
         by_token = {append["token"]: append for append in appends}
         for token, count in Counter(tokens).items():
             if count > 1:

@@ -1,10 +1,11 @@
-"""Everything that talks to the set: writers, readers, operators and the watcher."""
+"""Everything that talks to the set: writers, readers, consumers, operators and the watcher."""
 
 import random
 from functools import partial
 
 from audits import Auditor
 from connections import Pipes
+from consumers import Consumer, cluster_time
 from flood import Flood
 from harness import wait_until
 from hits import PHASES, Aim
@@ -21,15 +22,19 @@ from writers import BOOKS, Book, Lists, Sender
 
 APPENDERS = 3
 AUDIT_SECONDS = 90  # An audit pins a snapshot for a minute, and nothing that it shows is freed.
+CONSUMER_REST_SECONDS = 0.2
 SHEET_READERS = 4
 TRANSFERRERS = 3
 QUICK = {"heartbeatFrequencyMS": 500, "localThresholdMS": 10_000}
 
 
 class Workload:
-    def __init__(self, recorder, seed, documents, rest, sheets, transfers, short_builds, overloads):
+    def __init__(
+        self, recorder, seed, documents, rest, sheets, transfers, short_builds, overloads, streams
+    ):
         """Each collection has about `documents`. Each client sleeps `rest` between requests."""
-        self._sheets, self._overloads = sheets, overloads
+        self._sheets, self._overloads, self._streams = sheets, overloads, streams
+        self._consumers = []
         self.recorder = recorder
         self.watcher = Watcher(recorder)
         self.aim = Aim()
@@ -93,6 +98,8 @@ class Workload:
         self._traffic.repeat(self._auditor.step, AUDIT_SECONDS)
         for operator in self._operators:
             self._jobs.repeat(operator.step, 0)
+        if self._streams:
+            self._start_consumers()
 
     def _append(self, client, reader):
         """With a driver that has no options. A follower must then show the client's own write."""
@@ -119,6 +126,22 @@ class Workload:
         clients = [recorder.client(host, **QUICK) for host in recorder.hosts]
         reader = self._reader("linearizable", linearizable=True)
         self._traffic.repeat(partial(reader.step_at_any, clients), self._rest)
+
+    def _cluster_time(self):
+        return wait_until(partial(cluster_time, self._client), "the cluster time", PATIENCE)
+
+    def _start_consumers(self):
+        recorder, since = self.recorder, self._cluster_time() + 1
+
+        def add(name, step, *clients):
+            consumer = Consumer(recorder, self._rng(), self._collections, clients, name, since)
+            self._consumers.append(consumer)
+            self._traffic.repeat(partial(step, consumer), CONSUMER_REST_SECONDS)
+
+        add("leader", Consumer.step, recorder.client())
+        add("follower", Consumer.step, recorder.client(readPreference="secondaryPreferred"))
+        clients = [recorder.client(host, **QUICK) for host in recorder.hosts]
+        add("hopping", Consumer.hop, *clients)
 
     def _start_sheets(self):
         for number, collection in enumerate(self._collections):
@@ -164,6 +187,7 @@ class Workload:
         self._jobs.stop()
         self._traffic.stop()
         self.check()
+        end = self._cluster_time()
         self._auditor.step()
         for host, client in self.watcher.clients.items():
             reader = self._reader(f"last at {host}")
@@ -179,4 +203,6 @@ class Workload:
                     steps.append(partial(self._sheet_reader(SHEET_READERS).read, *whole))
             for step in steps:
                 wait_until(step, f"a last answer from {host}", PATIENCE)
+        for consumer in self._consumers:
+            wait_until(partial(consumer.passes, end), "a stream's last events", PATIENCE)
         self.recorder.note("finished")
