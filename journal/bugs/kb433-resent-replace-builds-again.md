@@ -1,4 +1,4 @@
-# KB433: a replace that is sent again builds the index again (open)
+# KB433: a replace that is sent again builds the index again (narrowed)
 
 **Found by** an independent, model-run check of builds and migrations.
 
@@ -10,6 +10,8 @@ started a second build on every member. No answer was wrong.
 **Tried.** Joining a committed index of the same definition mended that case. But it silently left out deliberate rebuilds, and
 `test_the_command_line_replaces_and_rebuilds_on_a_set_and_a_fleet` failed. That is worse, so it was undone.
 
-**Fix.** None. The error and the manual now say to ask again without `replace`.
+**Fix.** The request joins the committed replacement whenever an equal one cannot have succeeded: the build ran under this leader, which has
+answered no request for it, or the request's `commitQuorum` is not yet met. What remains is a leader that was elected after the commit. It cannot know
+whether its predecessor answered, and rebuilds. Logging each answer would close that, for a new field in the catalog and another entry.
 
-**Test.** `test_a_replace_that_timed_out_is_joined_when_it_is_sent_again` is expected to fail.
+**Test.** `test_repeated_replacements.py`.

@@ -44,7 +44,10 @@ void AwaitCommitQuorum(Call& call, std::vector<catalog::JobId> jobs, int64_t ask
   std::erase_if(jobs, [&](catalog::JobId job) {
     const int64_t wanted = call.service().commit_quorums().Get(job, asked, call.started());
     // Removing a member that is gone for good ends the wait for it.
-    return wanted == 0 || call.member().jobs().CountReady(job) >= std::min(wanted, Voters(call));
+    job::Engine& engine = call.member().jobs();
+    if (wanted != 0 && engine.CountReady(job) < std::min(wanted, Voters(call))) return false;
+    engine.open_builds().NoteAnswered(job);
+    return true;
   });
   if (jobs.empty()) return AwaitWriteConcern(call);
   if (call.member().replica().WritableTerm() == 0) {

@@ -134,10 +134,9 @@ void AwaitJobs(Call& call, std::vector<catalog::JobId> jobs, catalog::Applied ap
 }
 
 void AfterStartMarker(Call& call, const catalog::Applied& applied, int64_t indexes_before,
-                      int64_t quorum) {
+                      int64_t quorum, bool replaces) {
   const store::CollectionView* collection = call.snapshot()->Find(call.request().Namespace());
   if (collection == nullptr) Fail(Code::kIndexBuildAborted, "the collection was dropped");
-  const bool replaces = call.arguments().Flag("replace");
   bson::Builder& reply = call.reply();
   AddCount(reply, "numIndexesBefore", indexes_before);
   AddCount(reply, "numIndexesAfter", std::ssize(IndexNames(collection->definition())) + 1);
@@ -155,13 +154,31 @@ void AfterStartMarker(Call& call, const catalog::Applied& applied, int64_t index
   }
   unfinished.empty() ? reply.Add("note", "all indexes already exist")
                      : reply.Add("jobId", unfinished.back());
-  if (!call.arguments().Flag("wait", true)) return;
+  if (!call.arguments().Flag("wait", true)) {
+    for (const catalog::JobId job : all) call.member().jobs().open_builds().NoteAnswered(job);
+    return;
+  }
   const Call::Step await_quorum = [all, quorum](Call& call) {
     AwaitCommitQuorum(call, all, quorum);
   };
   AwaitJobs(call, std::move(unfinished), applied, [all, await_quorum](Call& call) {
     PrepareAll(call, NamesToPrepare(call), all, await_quorum);
   });
+}
+
+// Whether a request to replace an index by its own definition repeats one that has not succeeded.
+// Otherwise it asks for a rebuild.
+bool RepeatsReplacement(Call& call, const catalog::Collection* collection,
+                        const catalog::IndexSpec& spec, int64_t quorum) {
+  const catalog::Index* index = collection ? collection->FindIndex(spec.name) : nullptr;
+  if (index == nullptr || collection->FindSuccessor(spec.name) != nullptr ||
+      !SameDefinitionAndExpiry(index->spec, spec) || index->spec.hidden != spec.hidden) {
+    return false;
+  }
+  const auto named = [&](const catalog::Index& retired) { return retired.spec.name == spec.name; };
+  job::Engine& jobs = call.member().jobs();
+  return jobs.open_builds().IsUnansweredReplacement(index->job) ||
+         (std::ranges::any_of(collection->retired, named) && jobs.CountReady(index->job) < quorum);
 }
 
 void CreateIndexes(Call& call) {
@@ -180,9 +197,11 @@ void CreateIndexes(Call& call) {
   const int64_t before = existing == nullptr ? 1 : std::ssize(IndexNames(*existing)) + 1;
   catalog::Change change = catalog::StartBuild{ns, specs, rate};
   write::Precondition precondition;
+  bool replaces = false;
   if (call.arguments().Flag("replace")) {
     if (specs.size() != 1) Fail(Code::kBadValue, "replace takes one index");
-    change = catalog::ReplaceIndex{ns, specs.front(), rate};
+    replaces = !RepeatsReplacement(call, existing, specs.front(), quorum);
+    if (replaces) change = catalog::ReplaceIndex{ns, specs.front(), rate};
     if (call.arguments().Flag("asIs")) precondition = HasDefinition(ns, specs.front());
   } else if (call.arguments().Flag("asIs")) {
     Fail(Code::kInvalidOptions, "asIs goes only with replace");
@@ -190,7 +209,7 @@ void CreateIndexes(Call& call) {
   ChangeCatalog(
       call, std::move(change),
       [=](Call& call, const catalog::Applied& applied) {
-        AfterStartMarker(call, applied, before, quorum);
+        AfterStartMarker(call, applied, before, quorum, replaces);
       },
       precondition);
 }
@@ -209,10 +228,22 @@ bool NeedsCommittedIndexes(const Call& call) {
                                       request.linearizable || call.client().dumps);
 }
 
+// A committed index that is not ready here, and that a client may have been told is live.
+const catalog::Index* FirstOwed(Call& call, const store::CollectionView& collection) {
+  const Term term = call.member().replica().WritableTerm();
+  for (const catalog::Index& index : collection.definition().indexes) {
+    if (index.state == catalog::IndexState::kCommitted && !IsReady(collection, index) &&
+        !call.member().jobs().open_builds().RanIn(term, index.job)) {
+      return &index;
+    }
+  }
+  return nullptr;
+}
+
 void ListIndexes(Call& call) {
   const std::string ns = call.request().Namespace();
   if (const catalog::Index* lacking =
-          NeedsCommittedIndexes(call) ? FirstLacking(call.Collection(ns)) : nullptr) {
+          NeedsCommittedIndexes(call) ? FirstOwed(call, call.Collection(ns)) : nullptr) {
     if (Clock::now() > call.started() + kListingPatience) {
       Fail(Code::kExceededTimeLimit,
            "this member is still building the index '{}' of {}, which the list would lack: try "

@@ -167,7 +167,7 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
     if (heard_.contains(view.self)) heard_.clear();  // Any of them may lead and yield from now on.
     if (asked_) tried_ms_[*asked_] = now_ms;
     asked_.reset();
-    building_since_ms_.clear();
+    led_.clear();
     behind_since_ms_.reset();
     migrations_ = {};
     return {};
@@ -191,10 +191,17 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
   round.ForgetRetired();
 
   std::erase_if(tried_ms_, [&](const auto& each) { return now_ms - each.second > kTryLifeMs; });
-  const std::optional<MemberId> successor = round.Successor(tried_ms_);
+  std::erase_if(led_, [&](catalog::JobId job) { return !view.unready.contains(job); });
+  for (const catalog::JobId id : view.unready) {
+    const Job* job = view.catalog.FindJob(id);
+    if (job != nullptr && job->running() && !IsMajority(view, job->votes)) led_.insert(id);
+  }
   const auto late_with = [&](catalog::JobId job) {
-    return view.unready.contains(job) && round.WaitsForOwnCopy(job);
+    return view.unready.contains(job) && round.WaitsForOwnCopy(job) &&
+           (!led_.contains(job) || view.halted.contains(job));
   };
+  const bool late = !view.has_all_enforced || std::ranges::any_of(view.unready, late_with);
+  const std::optional<MemberId> successor = late ? round.Successor(tried_ms_) : std::nullopt;
   if (successor) {
     successor_seen_ms_ = now_ms;
     if (!behind_since_ms_) {
@@ -206,21 +213,13 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
              std::ranges::none_of(behind_with_, late_with)) {
     behind_since_ms_.reset();
   }
-  std::erase_if(building_since_ms_,
-                [&](const auto& each) { return !view.seconds_left.contains(each.first); });
-  bool far_behind = false;
-  for (const auto& [job, seconds] : view.seconds_left) {
-    const int64_t since_ms = building_since_ms_.try_emplace(job, now_ms).first->second;
-    far_behind |= round.WaitsForOwnCopy(job) && seconds > kMostSecondsLeft &&
-                  now_ms - since_ms >= kPaceKnownAfterMs;
-  }
   if (successor && tried_ms_.contains(*successor) &&
       now_ms - *behind_since_ms_ < kTryAgainAfterMs) {
     return std::move(round.out);
   }
   // Without an enforced index the leader holds writes, so it does not wait.
   if (successor && now_ms - *behind_since_ms_ >= round.PatienceMs(*successor) &&
-      (!view.has_all_enforced || far_behind || now_ms - *behind_since_ms_ >= kHandOverAfterMs)) {
+      (!view.has_all_enforced || now_ms - *behind_since_ms_ >= kHandOverAfterMs)) {
     round.out.hand_over_to = asked_ = successor;
   }
   return std::move(round.out);

@@ -27,11 +27,9 @@ bool IsLate(const View& view, const Report& report);
 
 class Coordinator {
  public:
-  // A leader without a copy of a committed index hands over after this long.
+  // A leader without a copy of a committed index hands over after this long. A handover pauses
+  // writes, so one that led the build stays while its copy advances: nobody relies on it yet.
   static constexpr int64_t kHandOverAfterMs = 10'000;
-  // Or at once, if it has built for long enough to know that it needs more than these seconds.
-  static constexpr int64_t kPaceKnownAfterMs = 5'000;
-  static constexpr double kMostSecondsLeft = 2;
   // A member that has got stuck, or is replaying, would probably give the lead back. A leader that
   // must hold writes waits this long for a better one, and any other ten times as long. Each
   // further yield doubles that. It is longer than a stuck follower stays healthy.
@@ -61,7 +59,7 @@ class Coordinator {
   std::optional<MemberId> asked_;         // To take over, in this term.
   std::map<MemberId, int64_t> tried_ms_;  // When a term last ended with a handover to each.
   Migrations migrations_;
-  std::map<catalog::JobId, int64_t> building_since_ms_;
+  std::set<catalog::JobId> led_;  // Its unready builds that lacked a majority in this term.
   std::optional<int64_t> behind_since_ms_;
   std::set<catalog::JobId> behind_with_;  // The builds that it was late with then.
   int64_t successor_seen_ms_ = 0;

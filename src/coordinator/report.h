@@ -44,8 +44,8 @@ struct View {
   bool has_all_enforced = true;
   bool has_all_committed = true;     // Likewise for every committed index.
   std::set<catalog::JobId> unready;  // The builds with an index that is incomplete here.
-  std::map<catalog::JobId, double> seconds_left;  // What they need to scan and merge, if known.
-  int yields = 0;                                 // How often it has lately led and got stuck.
+  std::set<catalog::JobId> halted;   // Those of them that are paused, failing or short of space.
+  int yields = 0;                    // How often it has lately led and got stuck.
 
   // The rest matters only on a leader whose term's first entry is applied.
   bool leading = false;

@@ -189,6 +189,7 @@ class Engine::Parts {
   }
 
   Runner& runner() { return runner_; }
+  OpenBuilds& open_builds() { return open_builds_; }
 
  private:
   struct Wait {
@@ -215,7 +216,7 @@ class Engine::Parts {
   }
 
   // Whether the wait is over. If so, sets its outcome.
-  static bool Judge(const store::Snapshot& snapshot, bool leading, Wait& wait) {
+  bool Judge(const store::Snapshot& snapshot, bool leading, Wait& wait) const {
     const catalog::Job* job = snapshot.catalog().FindJob(wait.job);
     const auto recalled = job == nullptr ? Recall(snapshot.catalog(), wait) : std::nullopt;
     if (recalled) job = &*recalled;
@@ -231,8 +232,8 @@ class Engine::Parts {
       wait.error.emplace(Code::kIndexBuildAborted,
                          fmt::format("the index '{}' was dropped before it was built", *name));
     } else if (job->state == catalog::JobState::kCommitted) {
-      // A leader that is far behind hands over to a member on which the result is ready.
-      return !leading || IsComplete(snapshot, *job);
+      // A late leader may have handed over to a member on which the result is ready.
+      return !leading || (IsComplete(snapshot, *job) && !runner_.State(job->id).working);
     } else if (!leading) {
       wait.error.emplace(Code::kInterruptedDueToReplStateChange,
                          "this member no longer leads; the job goes on, and asking again joins it");
@@ -244,9 +245,10 @@ class Engine::Parts {
     std::vector<Wait> ended;
     {
       const std::lock_guard lock(waits_mutex_);
-      if (waits_.empty()) return;
-      const bool leading = replica_.WritableTerm() != 0;
+      const Term term = replica_.WritableTerm();
+      const bool leading = term != 0;
       const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+      open_builds_.Observe(term, snapshot->catalog());
       for (Wait& wait : std::exchange(waits_, {})) {
         (Judge(*snapshot, leading, wait) ? ended : waits_).push_back(std::move(wait));
       }
@@ -382,15 +384,22 @@ class Engine::Parts {
       progress.verdict_clean = !local.verdict->duplicates;
     }
     for (const store::CollectionView& collection : snapshot.unfinished()) {
+      std::set<catalog::JobId> waiting;
+      bool advancing = false;
       for (const catalog::Index& index : collection.definition().indexes) {
         if (collection.CompleteIndex(index.id) != nullptr) continue;
         view.unready.insert(index.job);
-        if (const Reading own = runner_.State(index.job).reading; own.phase <= Phase::kMerge) {
-          if (own.seconds_left > 0) view.seconds_left[index.job] = *own.seconds_left;
+        if (const catalog::Job* job = view.catalog.FindJob(index.job); job && job->paused) {
+          view.halted.insert(index.job);
+        } else if (runner_.State(index.job).note.empty()) {
+          advancing = true;
+        } else {
+          waiting.insert(index.job);
         }
         if (index.RefusesDuplicates()) view.has_all_enforced = false;
         if (index.state == catalog::IndexState::kCommitted) view.has_all_committed = false;
       }
+      if (!advancing) view.halted.merge(waiting);  // A collection's builds take turns.
     }
   }
 
@@ -441,6 +450,7 @@ class Engine::Parts {
   const std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
   std::mutex waits_mutex_;
   std::vector<Wait> waits_;
+  OpenBuilds open_builds_;
   std::atomic<bool> copying_ = false;
   Runner runner_;
   std::mutex lifecycle_;
@@ -470,6 +480,7 @@ std::vector<bson::Document> Engine::List(bool all) const { return parts_->List(a
 std::set<MemberId> Engine::Enforcers(const catalog::Catalog& catalog, catalog::JobId build) const {
   return parts_->Enforcers(catalog, build);
 }
+OpenBuilds& Engine::open_builds() { return parts_->open_builds(); }
 int64_t Engine::CountReady(catalog::JobId build) const { return parts_->CountReady(build); }
 void Engine::AwaitLive(catalog::JobId id, std::string ns, std::vector<std::string> indexes,
                        Done done) {

@@ -15,6 +15,7 @@
 #include "base/operation.h"
 #include "bson/builder.h"
 #include "catalog/catalog.h"
+#include "job/open_builds.h"
 #include "job/options.h"
 
 namespace underway::store {
@@ -62,6 +63,8 @@ class Engine {
 
   // On a leader that has the build's indexes ready: how many voters have, as they last reported.
   int64_t CountReady(catalog::JobId build) const;
+
+  OpenBuilds& open_builds();
 
   // The dry run of a unique index, over one snapshot, in bounded memory. Blocks. Returns
   // {duplicateKeys: N, duplicates: [{key: {...}, ids: [...]}]}, listing the first hundred keys.

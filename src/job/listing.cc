@@ -71,7 +71,12 @@ void AddUnfinished(bson::Builder& out, const store::CollectionView& collection,
   if (reading.seconds_left && local.note.empty()) out.Add("secondsLeft", *reading.seconds_left);
 }
 
-std::string_view PhaseBeforeCommit(const catalog::Job& job, const LocalState& local) {
+// The others have committed it, and this member's result is not yet durable.
+bool IsSettling(const catalog::Job& job, const LocalState& local) {
+  return job.state == catalog::JobState::kCommitted && local.working;
+}
+
+std::string_view PhaseBeforeEnd(const catalog::Job& job, const LocalState& local) {
   if (local.judging && !local.verdict) return "verdict";
   // It has not voted, and a crash could still undo its last phases.
   if (local.unsettled) return job.kind == catalog::JobKind::kMigration ? "verify" : "drain";
@@ -83,8 +88,8 @@ void AddFinished(bson::Builder& out, const catalog::Job& job, const LocalState& 
   const HighWater& high = local.reading.high;
   if (job.state == catalog::JobState::kAborted) {
     out.Add("phase", "aborted").Add("percent", high.percent);
-  } else if (job.running()) {
-    out.Add("phase", PhaseBeforeCommit(job, local));
+  } else if (job.running() || IsSettling(job, local)) {
+    out.Add("phase", PhaseBeforeEnd(job, local));
     out.Add("percent", std::max(high.percent, kCompletePercent));
   } else {
     out.Add("phase", "done").Add("percent", 100.0);
@@ -133,8 +138,8 @@ std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, const Runn
   std::vector<bson::Document> listed;
   for (const auto& [id, job] : KnownJobs(snapshot)) {
     const bool complete = IsComplete(snapshot, job);
-    if (complete && !job.running() && !all) continue;
     const LocalState local = runner.State(id);
+    if (complete && !job.running() && !IsSettling(job, local) && !all) continue;
     bson::Builder out;
     AddDefinition(out, job);
     if (complete) {

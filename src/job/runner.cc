@@ -149,7 +149,7 @@ LocalState Runner::State(catalog::JobId job) const {
   }
   for (const auto& [record, task] : tasks_) {
     if (task.work.job != job || !Builds(task.work) || task.settled) continue;
-    state.unsettled = true;
+    state.unsettled = state.working = true;
     if (!task.verified || !plan_.unfinished.contains(job)) continue;
     state.need = Need::kSwitchTurn;
     if (state.note.empty() && !may_switch) state.note = "waiting for this member's turn to switch";
@@ -297,7 +297,11 @@ void Runner::TrackProgress(const store::Snapshot& snapshot) {
   // A crash can take back the commit marker and the last step, until the log is replayed.
   for (const auto& [id, job] : snapshot.catalog().jobs) {
     const bool shown = progress_.contains(id) || high_waters_.contains(id);
-    if (shown && job.state == catalog::JobState::kCommitted && !plan_.unfinished.contains(id)) {
+    const auto working = [id](const auto& task) {
+      return task.second.work.job == id && Builds(task.second.work) && !task.second.settled;
+    };
+    if (shown && job.state == catalog::JobState::kCommitted && !plan_.unfinished.contains(id) &&
+        std::ranges::none_of(tasks_, working)) {
       ProgressOf(id)->Reach(100);
     }
   }

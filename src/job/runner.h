@@ -38,6 +38,7 @@ struct LocalState {
   std::optional<coordinator::Need> need;  // None until the job is planned.
   // While this is so, a copy that is complete in a snapshot taken earlier may not be durable.
   bool unsettled = false;
+  bool working = false;  // It has a thread, which has yet to make the result durable.
   bool judging = false;  // Its verdict is wanted.
   std::optional<Verdict> verdict;
 };

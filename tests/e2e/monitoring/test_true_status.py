@@ -33,6 +33,23 @@ def test_a_job_is_not_waiting_until_its_result_is_durable(make_set):
     job.await_phase(slow, "done")
 
 
+def test_a_late_member_is_not_done_until_its_result_is_durable(make_set):
+    members = make_set(3, start=False)
+    leader, slow, _ = members.members
+    disk = FaultyDisk(slow)
+    make_leader(members.start(), leader)
+    invoices = Invoices(members, count=500)
+    members.wait_until_caught_up()
+    disk.fail("hang", "store")
+    job = invoices.migrate(2, rate=0)
+    job.wait(leader, lambda now: now["committed"], "the commit")
+    wait_until(lambda: invoices.format_on(slow) == 2, "the switch")
+    shown = job.wait(slow, lambda now: now["committed"], "the commit")
+    assert shown["phase"] == "verify" and shown["percent"] < 100 and slow.jobs()
+    disk.heal()
+    job.await_phase(slow, "done")
+
+
 def test_a_statements_progress_does_not_fall_after_a_kill(make_set):
     members = make_set(3, SMALL_ATOMIC)
     member = members.followers()[0]

@@ -24,12 +24,6 @@ class CoordinatorTest : public testing::Test {
     job_ = Apply(catalog_, catalog::StartMigration{"d.c", {2, "firm"}}, 0).jobs.back();
   }
 
-  std::map<catalog::JobId, double> SecondsLeft() const {
-    std::map<catalog::JobId, double> seconds = other_builds_;
-    if (seconds_left_ > 0) seconds[job_] = seconds_left_;
-    return seconds;
-  }
-
   View ViewOf(const MemberId& member) {
     const Progress& progress = progress_[member];
     return {.catalog = catalog_,
@@ -38,7 +32,7 @@ class CoordinatorTest : public testing::Test {
             .has_all_enforced = !job().enforced || progress.complete,
             .has_all_committed = job().running() || progress.complete,
             .unready = progress.complete ? std::set<catalog::JobId>() : std::set{job_},
-            .seconds_left = SecondsLeft(),
+            .halted = halted_ ? std::set{job_} : std::set<catalog::JobId>(),
             .yields = yields_[member],
             .leading = member == "a",
             .voters = {"a", "b", "c", "d", "e"},
@@ -98,8 +92,7 @@ class CoordinatorTest : public testing::Test {
   std::map<MemberId, int> yields_;
   Coordinator coordinator_;
   int64_t now_ms_ = 0;
-  double seconds_left_ = 0;
-  std::map<catalog::JobId, double> other_builds_;
+  bool halted_ = true;  // An unfinished copy does not advance.
 };
 
 TEST_F(CoordinatorTest, CommitsAtAMajorityAndThenALateLeaderHandsOver) {
@@ -128,7 +121,7 @@ TEST_F(CoordinatorTest, LaterUniqueBuildsDoNotRestartALateLeadersTime) {
   const auto view_of = [&](const MemberId& member) {  // All but the leader have every build.
     View view = ViewOf(member);
     for (const catalog::JobId id : builds) view.progress[id].complete = member != "a";
-    view.unready = member == "a" ? builds : std::set<catalog::JobId>();
+    view.halted = view.unready = member == "a" ? builds : std::set<catalog::JobId>();
     return view;
   };
   const auto settle = [&] {
@@ -151,27 +144,36 @@ TEST_F(CoordinatorTest, LaterUniqueBuildsDoNotRestartALateLeadersTime) {
   EXPECT_EQ(settle(), "b");
 }
 
-TEST_F(CoordinatorTest, ALeaderThatKnowsItIsFarBehindHandsOverAtOnce) {
+TEST_F(CoordinatorTest, TheLeaderOfABuildStaysWhileItsCopyAdvances) {
+  for (const bool unique : {false, true}) {
+    catalog_ = {};
+    coordinator_ = {};
+    progress_.clear();
+    halted_ = false;
+    Build(unique);
+    EXPECT_EQ(Complete({"b", "c", "d"}), std::nullopt);
+    for (int i = 0; i < 100; ++i) EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), std::nullopt);
+    halted_ = true;
+    EXPECT_EQ(Settle(), std::nullopt);
+    EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), "b");
+  }
+}
+
+TEST_F(CoordinatorTest, OneThatIsElectedWithoutALiveIndexHandsOver) {
+  halted_ = false;
   Build(false);
-  seconds_left_ = 60;
-  EXPECT_EQ(Complete({"b", "c", "d"}), std::nullopt);
-  seconds_left_ = 1;
-  EXPECT_EQ(Settle(Coordinator::kPaceKnownAfterMs), std::nullopt);
-  seconds_left_ = 60;
-  EXPECT_EQ(Settle(), "b");
+  Complete({"b", "c", "d"});
+  View following = ViewOf("a");
+  following.leading = false;
+  coordinator_.Decide(following, now_ms_);
+  EXPECT_EQ(Settle(), std::nullopt);
+  EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), "b");
 }
 
 TEST_F(CoordinatorTest, ALongBuildThatNobodyHasFinishedIsNoReasonToHandOver) {
   Build(false);
-  const catalog::JobId other_id = job_ + 100;
-  catalog::Job other = job();
-  other.id = other_id;
-  catalog_.jobs.Put(other_id, other);
-  other_builds_[other_id] = 60;
-  seconds_left_ = 1;
-  EXPECT_EQ(Complete({"b", "c", "d"}), std::nullopt);
-  EXPECT_EQ(Settle(Coordinator::kPaceKnownAfterMs), std::nullopt);
-  EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), "b");
+  EXPECT_EQ(Complete({"b"}), std::nullopt);
+  EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), std::nullopt);
 }
 
 TEST_F(CoordinatorTest, AUniqueBuildNeedsTheLeadersVerdict) {

@@ -1,0 +1,44 @@
+"""A replacement that is asked for again is joined until it has succeeded, and then rebuilt."""
+
+from harness import wait_until
+from job_tools import make_leader
+from pymongo import IndexModel
+
+REQUEST = {"createIndexes": "c", "indexes": [{"key": {"b": 1}, "name": "main"}], "replace": True}
+
+
+def indexed_shop(members):
+    shop = members.client.shop
+    shop.c.insert_many({"a": i} for i in range(3000))
+    shop.c.create_indexes([IndexModel("a", name="main")], commitQuorum="votingMembers")
+    return shop
+
+
+def replacements(members):
+    return members.leader().jobs(all=True)[1:]
+
+
+def test_a_replace_that_timed_out_is_joined_when_it_is_sent_again(make_set):
+    members = make_set(1)
+    shop = indexed_shop(members)
+    assert (
+        shop.command(dict(REQUEST), docsPerSecond=3000, maxTimeMS=1000, check=False)["code"] == 50
+    )
+    wait_until(lambda: any(job["committed"] for job in replacements(members)), "the commit")
+    shop.command(dict(REQUEST), wait=False)
+    assert len(replacements(members)) == 1
+    for count in (2, 3):
+        shop.command(dict(REQUEST))
+        assert len(replacements(members)) == count
+
+
+def test_a_replace_that_waits_for_its_quorum_is_joined_under_the_next_leader(make_set):
+    members = make_set(3)
+    shop = indexed_shop(members)
+    successor, absent = members.followers()
+    absent.stop()
+    assert shop.command(dict(REQUEST), commitQuorum=3, maxTimeMS=1000, check=False)["code"] == 50
+    wait_until(lambda: any(job["committed"] for job in replacements(members)), "the commit")
+    make_leader(members, successor)
+    assert successor.client.shop.command(dict(REQUEST), commitQuorum=3, wait=False)["ok"]
+    assert len(replacements(members)) == 1
