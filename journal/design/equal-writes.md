@@ -21,7 +21,8 @@ A skip alone proved too narrow a sign, and [KB762](../bugs/kb762-retry-takes-the
 that the reply arrived. The error is 117 with `NoWritesPerformed`, so a driver that was truly retrying reports its first, honest error.
 
 **What remains.** A change of leader, or a close of the first connection, between two equal writes. The member then sees exactly a retry.
-An untried fix for the first is to log the doubt with the result, and have later leaders refuse a repeat of it. Today's doubt is too wide for that: it covers every session that a leader
-has just met, so ordinary retries would fail at a second failover.
+Logging the doubt with the result would let later leaders refuse such a repeat. That was designed and not built. Even its narrowest form, which doubts only a write whose stored
+predecessor shows a skip, refuses a true retry whose first connection is dead: any write that failed before it arrived leaves the same skip. Such a retry must get its reply, and
+programs that await their writes would pay for those that do not. So no server can end this remainder, and only the drivers can.
 
 **Cost.** One hash-table entry and one of 32 locks for each numbered write of those drivers. The table keeps the last 224,000 to 448,000 sessions.
