@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/logging.h"
+#include "base/set_version.h"
 #include "bson/builder.h"
 #include "bson/fields.h"
 
@@ -18,14 +19,21 @@ struct KnownRole {
   std::string_view name;
   Level level;
   bool only_on_admin;  // And then it covers every database.
+  int set_version = 0;
 };
 
-// Ours, then MongoDB's names for the same rights.
 constexpr KnownRole kRoles[] = {
-    {"read", Level::kRead, false},           {"readWrite", Level::kWrite, false},
-    {"admin", Level::kAdmin, false},         {"dbOwner", Level::kAdmin, false},
-    {"readAnyDatabase", Level::kRead, true}, {"readWriteAnyDatabase", Level::kWrite, true},
+    {"read", Level::kRead, false},
+    {"readWrite", Level::kWrite, false},
+    {"admin", Level::kAdmin, false},
+    {"dbOwner", Level::kAdmin, false},
+    {"readAnyDatabase", Level::kRead, true},
+    {"readWriteAnyDatabase", Level::kWrite, true},
     {"root", Level::kAdmin, true},
+    {"readWriteDocuments", Level::kEdit, false, kSetVersion7},
+    {"clusterMonitor", Level::kMonitor, true, kSetVersion7},
+    {"archive", Level::kArchive, true, kSetVersion7},
+    {"backup", Level::kBackup, true, kSetVersion7},
 };
 
 }  // namespace
@@ -39,6 +47,16 @@ Role::Role(std::string_view name, std::string_view database) : name(name), datab
   }
   level = known->level;
   every_database = known->only_on_admin || (on_admin && level == Level::kAdmin);
+  set_version = known->set_version;
+}
+
+std::vector<Role> Role::AllOf(std::string_view database) {
+  std::vector<Role> roles;
+  for (const KnownRole& known : kRoles) {
+    if (!known.only_on_admin || database == kAdminDatabase)
+      roles.emplace_back(known.name, database);
+  }
+  return roles;
 }
 
 std::string User::Id(std::string_view database, std::string_view name) {
@@ -79,7 +97,7 @@ bson::Document User::Encode() const {
 Level User::LevelOn(std::string_view target) const {
   Level level = Level::kNone;
   for (const Role& role : roles) {
-    if (role.every_database || role.database == target) level = std::max(level, role.level);
+    if (role.every_database || role.database == target) level = level | role.level;
   }
   return level;
 }

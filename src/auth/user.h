@@ -12,12 +12,27 @@ namespace underway::auth {
 
 inline constexpr std::string_view kAdminDatabase = "admin";
 
-// Each includes those before it.
-enum class Level { kNone, kRead, kWrite, kAdmin };
+// A set of rights, each a bit.
+enum class Level : uint8_t {
+  kNone = 0,
+  kMonitor = 1,  // Names, sizes and progress, but no documents.
+  kRead = kMonitor | 2,
+  kEdit = kRead | 4,   // Changing documents.
+  kWrite = kEdit | 8,  // Creating and dropping collections and indexes.
+  kArchive = 16,       // Copying the store and the log, with the users' credentials.
+  kBackup = kArchive | kRead,
+  kAdmin = kWrite | kArchive | 32,
+};
+
+inline Level operator|(Level a, Level b) {
+  return Level{static_cast<uint8_t>(static_cast<uint8_t>(a) | static_cast<uint8_t>(b))};
+}
+inline bool Includes(Level held, Level wanted) { return (held | wanted) == held; }
 
 struct Role {
   // Throws Code::kRoleNotFound unless `name` is a role that `database` can have.
   Role(std::string_view name, std::string_view database);
+  static std::vector<Role> AllOf(std::string_view database);
 
   bool operator==(const Role&) const = default;
 
@@ -25,6 +40,7 @@ struct Role {
   std::string database;
   Level level = Level::kNone;
   bool every_database = false;
+  int set_version = 0;  // Members that read only an earlier one do not know it.
 };
 
 struct User {

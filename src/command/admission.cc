@@ -32,10 +32,16 @@ void Authorize(const Call& call) {
       return;
     case Need::kLogin:
       return call.Require(pins ? auth::Level::kRead : auth::Level::kNone, database);
+    case Need::kMonitor:
+      return call.Require(auth::Level::kMonitor, database);
     case Need::kRead:
       return call.Require(auth::Level::kRead, database);
+    case Need::kEdit:
+      return call.Require(auth::Level::kEdit, database);
     case Need::kWrite:
       return call.Require(auth::Level::kWrite, database);
+    case Need::kArchive:
+      return call.Require(auth::Level::kArchive, database);
     case Need::kAdmin:
       return call.Require(auth::Level::kAdmin, database);
   }

@@ -139,7 +139,7 @@ void Call::TurnAway() {
 member::Member& Call::member() const { return service_.member(); }
 
 bool Call::Allows(auth::Level level, std::string_view database) const {
-  return !service_.options().require_login || (user_ && user_->LevelOn(database) >= level);
+  return !service_.options().require_login || (user_ && Includes(user_->LevelOn(database), level));
 }
 
 void Call::Require(auth::Level level, std::string_view database) const {

@@ -147,12 +147,12 @@ void ListDatabases(Call& call) {
   if (!DumpedSystemCollections(call).empty()) bytes_by_database[auth::kAdminDatabase] = 0;
   for (const store::CollectionView& collection : call.snapshot()->collections()) {
     const std::string_view database = DatabaseOf(collection.definition().ns);
-    if (!call.Allows(auth::Level::kRead, database)) continue;
+    if (!call.Allows(auth::Level::kMonitor, database)) continue;
     call.op().Tick();
     bytes_by_database[database] += name_only ? 0 : StoredBytes(collection).total();
   }
   for (const auto& [ns, view] : call.snapshot()->catalog().views) {
-    if (call.Allows(auth::Level::kRead, DatabaseOf(ns)))
+    if (call.Allows(auth::Level::kMonitor, DatabaseOf(ns)))
       bytes_by_database.emplace(DatabaseOf(ns), 0);
   }
   const auto filter = filter::Filter::Parse(call.arguments().Document("filter"));
@@ -196,7 +196,7 @@ std::vector<Command> CollectionCommands() {
       {"listCollections",
        ListCollections,
        Kind::kRead,
-       Need::kRead,
+       Need::kMonitor,
        {"filter", "nameOnly", "authorizedCollections", "cursor"}},
       {"listDatabases",
        ListDatabases,

@@ -43,13 +43,15 @@ void AddOpenRequests(Call& call) {
   call.reply().Close();
 }
 
-// A user sees the jobs on collections that it may read. Older jobs make room for newer ones.
+// A user sees the jobs on collections that it may monitor. A job's error can quote documents, so
+// such a job needs the right to read. Older jobs make room for newer ones.
 void ListJobs(Call& call) {
   constexpr size_t kMaxDetailedBytes = 1 << 20;
   if (call.arguments().Flag("all")) AddOpenRequests(call);
   std::vector<bson::Document> jobs = call.member().ListJobs(call.arguments().Flag("all"));
   std::erase_if(jobs, [&](const bson::Document& job) {
-    return !call.Allows(auth::Level::kRead, DatabaseOf(ToString(Field(job, "ns"))));
+    const auth::Level needed = job["error"].missing() ? auth::Level::kMonitor : auth::Level::kRead;
+    return !call.Allows(needed, DatabaseOf(ToString(Field(job, "ns"))));
   });
   size_t bytes = 0;
   for (auto job = jobs.rbegin(); job != jobs.rend(); ++job) {
@@ -61,7 +63,7 @@ void ListJobs(Call& call) {
   for (const bson::Document& job : jobs) call.reply().Push(job.view());
   call.reply().Close().OpenArray("expiryHeld");
   for (const std::string& ns : write::HeldCollections(*call.member().store().Current())) {
-    if (call.Allows(auth::Level::kRead, DatabaseOf(ns))) call.reply().Push(ns);
+    if (call.Allows(auth::Level::kMonitor, DatabaseOf(ns))) call.reply().Push(ns);
   }
   call.reply().Close();
 }

@@ -1,5 +1,6 @@
 // Logging in with SCRAM-SHA-256. A connection has one user at a time.
 #include "base/logging.h"
+#include "command/roles.h"
 #include "command/service.h"
 #include "command/users.h"
 #include "member/member.h"
@@ -109,8 +110,11 @@ void ConnectionStatus(Call& call) {
   reply.Open("authInfo").OpenArray("authenticatedUsers");
   if (user != nullptr) reply.PushOpen().Add("user", user->name).Add("db", user->database).Close();
   reply.Close();
-  AddRoles(reply, "authenticatedUserRoles",
-           user != nullptr ? user->roles : std::vector<auth::Role>());
+  const std::vector<auth::Role> roles = user != nullptr ? user->roles : std::vector<auth::Role>();
+  AddRoles(reply, "authenticatedUserRoles", roles);
+  if (call.arguments().Flag("showPrivileges")) {
+    AddPrivileges(reply, "authenticatedUserPrivileges", roles);
+  }
   reply.Close();
 }
 

@@ -162,8 +162,8 @@ void AddStorageStatistics(bson::Builder& out, const store::CollectionView& colle
 
 std::vector<Command> StatisticsCommands() {
   return {
-      {"collStats", CollStats, Kind::kInspect, Need::kRead, {"scale"}},
-      {"dbStats", DbStats, Kind::kInspect, Need::kRead, {"scale", "freeStorage"}},
+      {"collStats", CollStats, Kind::kInspect, Need::kMonitor, {"scale"}},
+      {"dbStats", DbStats, Kind::kInspect, Need::kMonitor, {"scale", "freeStorage"}},
       {"serverStatus", ServerStatus, Kind::kLocal, Need::kLogin, {"recordStats"}},
   };
 }

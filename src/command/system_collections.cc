@@ -20,7 +20,7 @@ std::optional<Documents> SystemDocuments(Call& call, std::string_view ns) {
     return Documents{version.Finish()};
   }
   if (ns != "admin.system.users") return std::nullopt;
-  call.Require(auth::Level::kAdmin, auth::kAdminDatabase);
+  call.Require(auth::Level::kBackup, auth::kAdminDatabase);
   Documents users;
   for (const auto& [id, record] : call.snapshot()->catalog().users) {
     call.op().Tick();
@@ -55,7 +55,7 @@ std::unique_ptr<query::Stream> OpenSystemQuery(Call& call, std::string_view ns) 
 std::span<const std::string_view> DumpedSystemCollections(Call& call) {
   static constexpr std::string_view kNames[] = {"system.users", "system.version"};
   const bool has_users = !call.snapshot()->catalog().users.empty();
-  if (has_users && call.Allows(auth::Level::kAdmin, auth::kAdminDatabase)) return kNames;
+  if (has_users && call.Allows(auth::Level::kBackup, auth::kAdminDatabase)) return kNames;
   return {};
 }
 

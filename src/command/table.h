@@ -18,7 +18,7 @@ enum class Kind {
 };
 
 // What a client must hold while authentication is on. Roles count in the command's database.
-enum class Need { kNothing, kLogin, kRead, kWrite, kAdmin };
+enum class Need { kNothing, kLogin, kMonitor, kRead, kEdit, kWrite, kArchive, kAdmin };
 
 inline constexpr unsigned kOnAdmin = 1;           // It runs only in the `admin` database.
 inline constexpr unsigned kOwnFields = 2;         // Its handler decides which fields it takes.

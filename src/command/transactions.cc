@@ -55,8 +55,8 @@ void AuthorizeCommit(const Call& call) {
   const write::Retry id = TransactionOf(call);
   for (const std::string& database : TransactionsOf(call).WrittenDatabases(id)) {
     // A commit that is under way passed this check.
-    if (call.Allows(auth::Level::kWrite, database) || TransactionsOf(call).Abort(id)) {
-      call.Require(auth::Level::kWrite, database);
+    if (call.Allows(auth::Level::kEdit, database) || TransactionsOf(call).Abort(id)) {
+      call.Require(auth::Level::kEdit, database);
     }
   }
 }

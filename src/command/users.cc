@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "bson/json.h"
 #include "command/key_proof.h"
+#include "command/roles.h"
 #include "command/service.h"
 #include "command/writes.h"
 #include "member/member.h"
@@ -85,6 +86,14 @@ void AwaitFollowers(Call& call, Deadline give_up) {
                          call.Await<std::optional<Error>>(next));
 }
 
+bson::Document RecordOf(const Call& call, const User& user) {
+  for (const Role& role : user.roles) {
+    if (call.member().replica().AllMembersRead(role.set_version)) continue;
+    Fail(Code::kRoleNotFound, "the role {} needs every member to be upgraded first", role.name);
+  }
+  return user.Encode();
+}
+
 void SetUser(Call& call, catalog::SetUser change) {
   ChangeCatalog(call, std::move(change), [](Call& call, const catalog::Applied& /*applied*/) {
     call.set_may_have_effect(true);
@@ -101,7 +110,7 @@ catalog::SetUser Replacement(Call& call, const User& before, const std::optional
   }
   catalog::SetUser change{.id = User::Id(before.database, before.name),
                           .expected = before.Encode()};
-  if (after) change.record = after->Encode();
+  if (after) change.record = RecordOf(call, *after);
   LogInfo("{} of {} asked by {}", call.request().command->name, change.id,
           call.client().connection().peer().address);
   return change;
@@ -147,7 +156,7 @@ void CreateUser(Call& call) {
   user.credential = ParsePassword(call.arguments());
   const std::string id = User::Id(user.database, user.name);
   LogInfo("createUser of {} asked by {}", id, call.client().connection().peer().address);
-  SetUser(call, {.id = id, .record = user.Encode(), .only_if_first = first});
+  SetUser(call, {.id = id, .record = RecordOf(call, user), .only_if_first = first});
 }
 
 void UpdateUser(Call& call) {
@@ -258,7 +267,7 @@ void MergeUsers(Call& call, DumpedUsers dumped) {
   for (auto& [id, user] : dumped.by_id) {
     user.uuid = RandomBytes(kUuidBytes);
     LogInfo("restore of {} asked by {}", id, call.client().connection().peer().address);
-    changes->push_back({.id = id, .record = user.Encode()});
+    changes->push_back({.id = id, .record = RecordOf(call, user)});
   }
   if (!changes->empty()) SetUsers(call, changes);
 }
@@ -298,9 +307,7 @@ bool Selects(const bson::Element& which, std::string_view database, const User& 
 
 // A user sees itself, and the users of the databases that it administers.
 void UsersInfo(Call& call) {
-  for (const char* option : {"showCredentials", "showPrivileges"}) {
-    if (call.arguments().Flag(option)) Unsupported(option);
-  }
+  if (call.arguments().Flag("showCredentials")) Unsupported("showCredentials");
   if (call.op().is_inline()) return call.RunIn(call.service().status_pool(), UsersInfo);
   bson::Builder& reply = call.reply().OpenArray("users");
   for (const auto& [id, record] : call.snapshot()->catalog().users) {
@@ -310,6 +317,10 @@ void UsersInfo(Call& call) {
     if (!Selects(call.request().body.front(), call.request().database, user)) continue;
     reply.PushOpen().Add("_id", id).Add("userId", bson::Binary{user.uuid, kUuidSubtype});
     AddRoles(reply.Add("user", user.name).Add("db", user.database), "roles", user.roles);
+    if (call.arguments().Flag("showPrivileges")) {
+      AddRoles(reply, "inheritedRoles", user.roles);
+      AddPrivileges(reply, "inheritedPrivileges", user.roles);
+    }
     reply.OpenArray("mechanisms").Push(auth::kMechanism).Close().Close();
   }
   reply.Close();
@@ -346,7 +357,9 @@ std::shared_ptr<const write::Caller> CallerOf(const Call& call) {
   auto authorize = [id, uuid = call.user()->uuid,
                     rights = call.required()](const catalog::Catalog& catalog) {
     const User now = UserIn(catalog, id);
-    const auto kept = [&](const auto& right) { return now.LevelOn(right.second) >= right.first; };
+    const auto kept = [&](const auto& right) {
+      return Includes(now.LevelOn(right.second), right.first);
+    };
     if (now.uuid != uuid || !std::ranges::all_of(rights, kept)) {
       Fail(Code::kUnauthorized, "the user was dropped or lost a right while this write waited");
     }
@@ -359,13 +372,6 @@ std::shared_ptr<const write::Caller> CallerOf(const Call& call) {
   };
   return std::make_shared<const write::Caller>(write::Caller::NameOf(id), call.authorized_at(),
                                                std::move(authorize), exists);
-}
-
-void AddRoles(bson::Builder& out, std::string_view field, const std::vector<Role>& roles) {
-  out.OpenArray(field);
-  for (const Role& role : roles)
-    out.PushOpen().Add("role", role.name).Add("db", role.database).Close();
-  out.Close();
 }
 
 std::vector<Command> UserCommands() {
@@ -385,6 +391,7 @@ std::vector<Command> UserCommands() {
        {"tempUsersCollection", "tempRolesCollection", "db", "drop"},
        "",
        kOnAdmin},
+      {"rolesInfo", RolesInfo, Kind::kLocal, Need::kLogin, {"showPrivileges", "showBuiltinRoles"}},
       {"usersInfo", UsersInfo, Kind::kRead, Need::kLogin, {"showCredentials", "showPrivileges"}},
   };
 }

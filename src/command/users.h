@@ -16,9 +16,6 @@ namespace underway::command {
 
 std::optional<auth::User> FindUser(Call& call, std::string_view database, std::string_view name);
 
-// Adds an array of {role, db}.
-void AddRoles(bson::Builder& out, std::string_view field, const std::vector<auth::Role>& roles);
-
 // Holds if the caller still exists, with each role that it has now. Null without a login.
 write::Precondition CallerKeepsRights(const Call& call);
 

@@ -446,7 +446,7 @@ std::vector<Command> WriteCommands() {
   const auto command = [](std::string_view name, void (*handler)(Call&), std::string_view batch,
                           std::vector<std::string_view> fields) {
     fields.insert(fields.end(), {"bypassDocumentValidation", "bypassEmptyTsReplacement"});
-    return Command{name, handler, Kind::kWrite, Need::kWrite, std::move(fields), batch};
+    return Command{name, handler, Kind::kWrite, Need::kEdit, std::move(fields), batch};
   };
   return {
       command("insert", Insert, "documents", {"documents", "ordered"}),

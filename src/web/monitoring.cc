@@ -13,7 +13,7 @@
 namespace underway::web {
 namespace {
 
-// Whether the request names a user who may read every database, with the right password.
+// Whether the request names a user who may monitor every database, with the right password.
 bool MayMonitor(const member::Users& users, const Request& request) {
   if (request.user.empty()) return false;
   const auto record = users.Find(auth::User::Id(auth::kAdminDatabase, request.user));
@@ -25,7 +25,9 @@ bool MayMonitor(const member::Users& users, const Request& request) {
     auth::LogFailedLogin(record ? &user : nullptr, request.address);
     return false;
   }
-  return std::ranges::any_of(user.roles, &auth::Role::every_database);
+  return std::ranges::any_of(user.roles, [](const auth::Role& role) {
+    return role.every_database && Includes(role.level, auth::Level::kMonitor);
+  });
 }
 
 std::string Label(std::string_view name, std::string_view value) {
