@@ -10,8 +10,10 @@ started a second build on every member. No answer was wrong.
 **Tried.** Joining a committed index of the same definition mended that case. But it silently left out deliberate rebuilds, and
 `test_the_command_line_replaces_and_rebuilds_on_a_set_and_a_fleet` failed. That is worse, so it was undone.
 
-**Fix.** The request joins the committed replacement whenever an equal one cannot have succeeded: the build ran under this leader, which has
-answered no request for it, or the request's `commitQuorum` is not yet met. What remains is a leader that was elected after the commit. It cannot know
+**Fix.** The request joins the committed replacement whenever an equal one cannot have succeeded: one failed on this leader while it waited
+for that build, or the request's `commitQuorum` is not yet met. What remains is a new leader that is first asked after the commit. It cannot know
 whether its predecessor answered, and rebuilds. Logging each answer would close that, for a new field in the catalog and another entry.
+
+A first version took every replacement that a new leader inherited for unanswered. It left out a later, deliberate rebuild (KB821).
 
 **Test.** `test_repeated_replacements.py`.

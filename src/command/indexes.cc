@@ -152,11 +152,15 @@ void AfterStartMarker(Call& call, const catalog::Applied& applied, int64_t index
     all.push_back(index->job);
     if (!IsReady(*collection, *index)) unfinished.insert(unfinished.begin(), index->job);
   }
+  if (unfinished.empty() && call.arguments().Flag("replace")) unfinished = all;  // It has joined.
   unfinished.empty() ? reply.Add("note", "all indexes already exist")
                      : reply.Add("jobId", unfinished.back());
   if (!call.arguments().Flag("wait", true)) {
     for (const catalog::JobId job : all) call.member().jobs().open_builds().NoteAnswered(job);
     return;
+  }
+  if (replaces) {
+    for (const catalog::JobId job : all) call.member().jobs().open_builds().NoteAwaited(job);
   }
   const Call::Step await_quorum = [all, quorum](Call& call) {
     AwaitCommitQuorum(call, all, quorum);

@@ -1,15 +1,6 @@
 #include "job/open_builds.h"
 
 namespace underway::job {
-namespace {
-
-bool Replaces(const catalog::Catalog& catalog, const catalog::Job& job) {
-  const catalog::Collection* collection = catalog.Find(job.ns);
-  return collection != nullptr && job.index_names.size() == 1 &&
-         collection->FindSuccessor(job.index_names.front()) != nullptr;
-}
-
-}  // namespace
 
 void OpenBuilds::Observe(Term term, const catalog::Catalog& catalog) {
   const std::lock_guard lock(mutex_);
@@ -19,13 +10,13 @@ void OpenBuilds::Observe(Term term, const catalog::Catalog& catalog) {
   std::erase_if(builds_,
                 [&](const auto& build) { return catalog.FindJob(build.first) == nullptr; });
   for (const auto& [id, job] : catalog.jobs) {
-    if (job.running() && !builds_.contains(id)) builds_[id] = Replaces(catalog, job);
+    if (job.running()) builds_.try_emplace(id, false);
   }
 }
 
-void OpenBuilds::NoteAnswered(catalog::JobId build) {
+void OpenBuilds::Mark(catalog::JobId build, bool unanswered) {
   const std::lock_guard lock(mutex_);
-  if (const auto found = builds_.find(build); found != builds_.end()) found->second = false;
+  if (const auto found = builds_.find(build); found != builds_.end()) found->second = unanswered;
 }
 
 bool OpenBuilds::RanIn(Term term, catalog::JobId build) const {

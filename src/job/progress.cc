@@ -16,6 +16,7 @@ constexpr double kScanPercent = 60;
 constexpr double kMergePercent = 30;
 constexpr double kDrainPercent = kCompletePercent - kScanPercent - kMergePercent;
 constexpr double kComparedPercent = 99;
+constexpr double kStillAfterSeconds = 3;
 constexpr uint64_t kHighWaterVersion = 3;
 
 double Share(uint64_t part, uint64_t whole) {
@@ -139,6 +140,7 @@ void Progress::Complete() {
 }
 
 void Progress::Raise() {
+  if (tally_.Work() != high_.work) moved_at_ = Clock::now();
   high_ = {.scanned = std::max(high_.scanned, tally_.scanned),
            .percent = std::max(high_.percent, tally_.Percent()),
            .work = tally_.Work(),
@@ -156,6 +158,7 @@ Reading Progress::Read() const {
     reading.seconds_left = SecondsSince(paced_since_) * (end - tally_.Percent()) / gained;
   }
   if (checkpointed_) reading.checkpoint_age_seconds = SecondsSince(*checkpointed_);
+  reading.stands_still = SecondsSince(moved_at_) > kStillAfterSeconds;
   return reading;
 }
 

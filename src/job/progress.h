@@ -68,6 +68,7 @@ struct Reading {
   HighWater high;
   std::optional<double> seconds_left;
   std::optional<double> checkpoint_age_seconds;
+  bool stands_still = false;  // No count has moved for some seconds.
 };
 
 // Thread-safe.
@@ -111,6 +112,7 @@ class Progress {
   HighWater high_;
   uint64_t buffered_since_opened_ = 0;
   Clock::time_point paced_since_ = Clock::now();
+  Clock::time_point moved_at_ = Clock::now();
   double paced_from_percent_ = 0;
   std::optional<Clock::time_point> checkpointed_;
 };

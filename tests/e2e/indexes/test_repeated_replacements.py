@@ -1,7 +1,7 @@
 """A replacement that is asked for again is joined until it has succeeded, and then rebuilt."""
 
 from harness import wait_until
-from job_tools import make_leader
+from job_tools import Job, make_leader
 from pymongo import IndexModel
 
 REQUEST = {"createIndexes": "c", "indexes": [{"key": {"b": 1}, "name": "main"}], "replace": True}
@@ -25,8 +25,8 @@ def test_a_replace_that_timed_out_is_joined_when_it_is_sent_again(make_set):
         shop.command(dict(REQUEST), docsPerSecond=3000, maxTimeMS=1000, check=False)["code"] == 50
     )
     wait_until(lambda: any(job["committed"] for job in replacements(members)), "the commit")
-    shop.command(dict(REQUEST), wait=False)
-    assert len(replacements(members)) == 1
+    joined = shop.command(dict(REQUEST), wait=False)["jobId"]
+    assert [job["id"] for job in replacements(members)] == [joined]
     for count in (2, 3):
         shop.command(dict(REQUEST))
         assert len(replacements(members)) == count
@@ -42,3 +42,13 @@ def test_a_replace_that_waits_for_its_quorum_is_joined_under_the_next_leader(mak
     make_leader(members, successor)
     assert successor.client.shop.command(dict(REQUEST), commitQuorum=3, wait=False)["ok"]
     assert len(replacements(members)) == 1
+
+
+def test_a_rebuild_follows_one_that_an_earlier_leader_answered(make_set):
+    members = make_set(3)
+    shop = indexed_shop(members)
+    job = Job(members, shop.command(dict(REQUEST), docsPerSecond=1, wait=False)["jobId"])
+    successor = members.followers()[0]
+    make_leader(members, successor)
+    job.await_end()
+    assert successor.client.shop.command(dict(REQUEST))["jobId"] != job.id
