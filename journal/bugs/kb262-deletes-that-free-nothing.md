@@ -20,9 +20,7 @@ can be rewritten in turn. If a piece does not fit either, the two ways take turn
 
 Each is one run of a set of one, on a disk whose reported free space was a fixed size less the member's files.
 
-**What remains.** A table is rewritten whole, so the disk needs room for one: usually 64 MiB, and up to 256 MiB for one that was just flushed. A member refuses
-writes while it has more than that, so only another program can leave it with less. `tests/known/test_remaining.py` shows it. Smaller tables in pieces do not
-help there, since RocksDB cannot free a part of its input.
+A table is rewritten whole, so the disk needs room for one. Another program could take that room, until the [ledger's reserve](../design/disk-ledger.md) kept it.
 
 **Test.** `LittleRoomTest` in `tests/unit/store/free_deleted_test.cc`.
 

@@ -14,4 +14,4 @@ so a process never drops two in a row: under steady writes it would otherwise ne
 
 **Cost.** A member with under 256 MiB to spare can make one copy more than it needed.
 
-**Not covered.** If the second copy's log fills the disk as nearly, the member stops as before, and must be emptied or given room.
+**Later.** With the [ledger](../design/disk-ledger.md), apply waits for room to flush, so any log is applied in 128 MiB. A copy that leaves less is always dropped.

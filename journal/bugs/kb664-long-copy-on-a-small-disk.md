@@ -13,4 +13,4 @@
 
 **Cost.** A member that cannot apply such a log may fill its disk until 256 MiB are left. With less than that it declines entries as before.
 
-`tests/known/test_little_room.py` shows what remains.
+**Later.** With the [ledger](../design/disk-ledger.md), the log cannot take the room of a flush, so the limit of 256 MiB is gone.

@@ -72,10 +72,7 @@ IOStatus CompactionRoom::NewWritableFile(const std::string& path,
   IOStatus status = target()->NewWritableFile(path, options, file, debug);
   if (!path.ends_with(".sst") || !std::exchange(compacting, false)) return status;
   if (conditional) conditional->tables.push_back(path);
-  const auto has_room = [this, path] {
-    uint64_t free = 0;
-    return !GetFreeSpace(path, {}, &free, nullptr).ok() || free > kept_bytes_();
-  };
+  const auto has_room = [this] { return ledger_.Room(runtime::Claim::kCompactions) > 0; };
   if (status.ok()) *file = std::make_unique<Table>(std::move(*file), has_room);
   return Note(std::move(status));
 }

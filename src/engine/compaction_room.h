@@ -9,15 +9,16 @@
 #include <functional>
 #include <memory>
 
+#include "runtime/disk_ledger.h"
+
 namespace underway::engine {
 
 // The database must write through it. The static methods are about the calling thread.
 class CompactionRoom : public rocksdb::FileSystemWrapper {
  public:
-  // `kept_bytes` is what compactions must leave free.
   CompactionRoom(const std::shared_ptr<rocksdb::FileSystem>& files,
-                 std::function<uint64_t()> kept_bytes)
-      : FileSystemWrapper(files), kept_bytes_(std::move(kept_bytes)) {}
+                 const runtime::DiskLedger& ledger)
+      : FileSystemWrapper(files), ledger_(ledger) {}
 
   // Before each table is created.
   static void OnTableStarted(bool by_compaction);
@@ -44,7 +45,7 @@ class CompactionRoom : public rocksdb::FileSystemWrapper {
                                     rocksdb::IODebugContext* debug) override;
 
  private:
-  const std::function<uint64_t()> kept_bytes_;
+  const runtime::DiskLedger& ledger_;
 };
 
 }  // namespace underway::engine

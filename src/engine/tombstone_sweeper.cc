@@ -82,15 +82,19 @@ bool TombstoneSweeper::Step(rocksdb::DB& db, std::span<rocksdb::ColumnFamilyHand
     rocksdb::TablePropertiesCollection properties;
     if (!db.GetPropertiesOfAllTables(family, &properties).ok()) continue;
     for (const rocksdb::LevelMetaData& level : tables.levels) {
+      // Overwritten entries pile up there, if the compaction that is due does not fit.
+      const bool overdue =
+          level.level == 0 &&
+          std::ssize(level.files) > db.GetOptions(family).level0_file_num_compaction_trigger;
       for (const rocksdb::SstFileMetaData& table : level.files) {
         const auto found = properties.find(table.db_path + table.name);
         // What a snapshot still sees would only be written again.
-        if (found == properties.end() || found->second->num_deletions == 0 ||
+        if (found == properties.end() || (found->second->num_deletions == 0 && !overdue) ||
             table.largest_seqno > oldest_snapshot || table.being_compacted ||
             resting_.contains(table.name)) {
           continue;
         }
-        Plan plan = PlanFor(tables, level.level, table, found->second->num_deletions);
+        Plan plan = PlanFor(tables, level.level, table, found->second->num_deletions + 1);
         const double density = plan.tombstones_per_byte;
         if (density <= best.tombstones_per_byte) continue;
         best = in_pieces_.contains(family) ? PlanInPieces(tables, level.level, table, pieces_)

@@ -2,6 +2,7 @@
 //
 // Each step compacts one table that holds tombstones into the next level that it overlaps, and at
 // the last level they vanish. It names the tables itself, since compacting a range would flush.
+// A level 0 whose own compaction is overdue is swept in the same way.
 //
 // A table's old inputs are freed only when its compaction ends. If the output does not fit, the
 // family is swept in pieces: one table at a time is cut where those below it begin, and each piece

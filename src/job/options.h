@@ -15,8 +15,6 @@ struct Options {
   int threads = 0;
   // A crash redoes at most about two of these: a round, and the writing of what it made.
   std::chrono::milliseconds checkpoint_interval{3000};
-  // A job waits rather than leave less than this free on the disk.
-  uint64_t reserve_disk_bytes = uint64_t{256} << 20;
   // The most runs that one merge reads, which bounds the size of a checkpoint.
   size_t max_fan_in = 2048;
   // Outside the store. With it, the progress shown does not step back after a crash, and the work
@@ -24,8 +22,6 @@ struct Options {
   std::filesystem::path progress_file;
   // Frees disk space that is worth less than a job's work. It is called before any is discarded.
   std::function<void()> make_room = [] {};
-  // Disk space that counts as free, since its holder gives it back as the disk fills.
-  std::function<uint64_t()> yielding_bytes = [] { return 0; };
 };
 
 }  // namespace underway::job

@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kSampleDocuments = 16;
 constexpr int64_t kSmallCollectionBytes = 256 << 20;
-// Up to here, Store::ReserveBytes grows with the store's tables.
+// Up to here, the need of compactions grows with the store's tables.
 constexpr uint64_t kGrownReserveBytes = uint64_t{2} << 30;
 // Of a migration. A pass that only adds indexes to the new copy counts its percent from 0 again.
 constexpr double kLaterPassShare = 0.1;
@@ -194,7 +194,7 @@ class Planner {
   void Add(const store::CollectionView& collection) {
     const std::optional<store::Copy>& next = collection.layout().next;
     // The side buffer itself would soon fill the disk.
-    const bool no_room = inputs_.free_bytes < limits_.floor;
+    const bool no_room = !inputs_.room.keeps_begun;
     std::optional<catalog::JobId> holder, paused_build;
     for (const auto& [work, targets, begun] : Candidates(collection)) {
       const bool migration = work.kind == Work::Kind::kMigrate;
@@ -267,13 +267,12 @@ class Planner {
   }
 
   // Estimates err low, and the store's reserve grows with the tables that jobs add.
-  uint64_t Slack(uint64_t claims) const { return claims / 4 + limits_.pause - limits_.floor; }
+  static uint64_t Slack(uint64_t claims) { return claims / 4; }
 
-  // Where jobs will pause once a new copy of that size is among the store's tables.
-  uint64_t PauseLimitWith(uint64_t copy) const {
-    const uint64_t now = inputs_.store_reserve_bytes;
-    const uint64_t then = std::max(now, std::min(now + copy, kGrownReserveBytes));
-    return DiskLimits(inputs_.reserve_bytes, then).pause;
+  // By how much a new copy of that size raises the need of compactions.
+  uint64_t CompactionGrowth(uint64_t copy) const {
+    const uint64_t now = inputs_.room.compaction_bytes;
+    return std::min(copy, std::max(now, kGrownReserveBytes) - now);
   }
 
   bool IsPaused(const Work& work) const {
@@ -286,9 +285,9 @@ class Planner {
                        const std::vector<store::Target>& targets, Unfinished& unfinished,
                        uint64_t& claim) {
     const bool migration = work.kind == Work::Kind::kMigrate;
-    const uint64_t free = inputs_.free_bytes;
+    const uint64_t free = inputs_.room.bytes;
     const uint64_t live = migration ? LiveBytes(collection) : 0;
-    uint64_t needed = limits_.pause;
+    uint64_t needed = 1;
     coordinator::Turns turns;
     if (migration) {
       turns = inputs_.turns(snapshot_.catalog(), collection.definition());
@@ -300,14 +299,14 @@ class Planner {
     if (inputs_.copying) return "waiting for the copy of another member's store, and its log";
     if (!unfinished.begun) {
       claim = PeakBytes(collection, work);
-      needed = PauseLimitWith(live) + claim;  // A build's claim is already twice what it leaves.
+      needed += CompactionGrowth(live) + claim;  // A build's claim is already twice what it leaves.
     }
     // A drain needs no more room, and frees the side buffer.
     if (unfinished.begun && (targets.empty() || targets[0].mode == store::Mode::kDrain)) return {};
     if (needed > free) {
       unfinished.stalled = true;
-      return fmt::format("waiting for disk space: it needs {} MiB, and {} MiB are free",
-                         needed >> 20, free >> 20);
+      return fmt::format("waiting for disk space: it needs {} MiB, and jobs may take {} MiB",
+                         (needed >> 20) + 1, free >> 20);
     }
     const uint64_t others = claim > 0 ? ClaimedAgainst(work) : 0;
     if (others > 0 && needed + others + Slack(claim + others) > free) {
@@ -324,7 +323,6 @@ class Planner {
 
   const store::Snapshot& snapshot_;
   const PlanInputs& inputs_;
-  const DiskLimits limits_{inputs_.reserve_bytes, inputs_.store_reserve_bytes};
   std::set<std::string> records_;
   std::map<store::Prefix, std::string> owners_;  // The record that names each target.
   std::set<std::string> orphans_;                // Records that nothing has claimed yet.

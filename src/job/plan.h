@@ -16,6 +16,7 @@
 #include "catalog/catalog.h"
 #include "coordinator/report.h"
 #include "job/options.h"
+#include "runtime/disk_ledger.h"
 #include "store/snapshot.h"
 
 namespace underway::job {
@@ -61,24 +62,24 @@ inline coordinator::Turns EveryTurn(const catalog::Catalog& /*catalog*/,
   return {};
 }
 
+// What the ledger allows jobs.
+struct DiskRoom {
+  static DiskRoom Of(const runtime::DiskLedger& ledger) {
+    return {.bytes = ledger.RoomAtBest(runtime::Claim::kJobs),
+            .keeps_begun = ledger.RoomAtBest(runtime::Claim::kBegunJobs) > 0,
+            .compaction_bytes = ledger.need(runtime::Claim::kCompactions)};
+  }
+
+  uint64_t bytes = uint64_t{1} << 50;
+  bool keeps_begun = true;
+  uint64_t compaction_bytes = 0;
+};
+
 struct PlanInputs {
-  uint64_t free_bytes = 0;
-  uint64_t reserve_bytes = 0;
-  uint64_t store_reserve_bytes = 0;  // See Store::ReserveBytes.
+  DiskRoom room;
   TurnsOf turns = EveryTurn;
   bool copying = false;                  // Another member's store is about to replace this one.
   std::vector<catalog::JobId> verdicts;  // Wanted, and not yet reached.
-};
-
-// The set refuses writes a little above the store's own reserve, so jobs give way before that. With
-// less than `floor` free an unfinished copy is discarded, and with less than `pause` none grows.
-struct DiskLimits {
-  DiskLimits(uint64_t reserve_bytes, uint64_t store_reserve_bytes)
-      : floor(std::max(reserve_bytes / 2, store_reserve_bytes + reserve_bytes / 4)),
-        pause(floor + reserve_bytes / 2) {}
-
-  uint64_t floor;
-  uint64_t pause;
 };
 
 Plan MakePlan(const store::Snapshot& snapshot, const PlanInputs& inputs);

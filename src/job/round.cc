@@ -4,7 +4,6 @@
 #include <exception>
 #include <utility>
 
-#include "job/plan.h"
 #include "runtime/workers.h"
 
 namespace underway::job {
@@ -38,11 +37,10 @@ size_t Environment::Threads() const {
 }
 
 uint64_t Environment::WritableBytes() const {
-  const uint64_t free = store.files().FreeBytes();
-  const uint64_t pause = DiskLimits(options.reserve_disk_bytes, store.ReserveBytes()).pause;
-  // Half, since what is ingested may add as much to the store's reserve.
-  if (free > pause) return (free - pause + 1) / 2;
-  Fail(Code::kOutOfDiskSpace, "waiting for disk space: only {} MiB are free", free >> 20);
+  const uint64_t room = store.UpdateLedger().Room(runtime::Claim::kJobs);
+  if (room == 0) Fail(Code::kOutOfDiskSpace, "waiting for disk space");
+  // Half, since what is ingested may add as much to the need of compactions.
+  return (room + 1) / 2;
 }
 
 Round::Round(const Environment& env, std::vector<Range> pieces, const RoundLimits& limits)

@@ -18,6 +18,8 @@ namespace {
 using coordinator::Need;
 using std::chrono::milliseconds;
 
+// Later claims on the disk leave this much free for the next round of a job.
+constexpr uint64_t kRoundBytes = 256 << 20;
 constexpr int kMaxTasks = 32;  // Of each kind, so that no kind holds up another.
 // While a job is unfinished: how often to keep its progress and look at the free space.
 constexpr milliseconds kTick{100};
@@ -213,9 +215,7 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     it = it->second.ended ? tasks_.erase(it) : std::next(it);
   }
   const uint64_t wakes = wakes_;
-  PlanInputs inputs{.reserve_bytes = options_.reserve_disk_bytes,
-                    .turns = hooks_.turns,
-                    .copying = hooks_.copying()};
+  PlanInputs inputs{.turns = hooks_.turns, .copying = hooks_.copying()};
   for (const auto& [job, verdict] : verdicts_) {
     if (!verdict) inputs.verdicts.push_back(job);
   }
@@ -226,14 +226,15 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     lock.unlock();
     const bool replaying = store_.finished_indexes().awaited() != kMaxPosition;
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
-    inputs.free_bytes = store_.files().FreeBytes() + options_.yielding_bytes();
-    inputs.store_reserve_bytes = store_.ReserveBytes();
+    inputs.room = DiskRoom::Of(store_.UpdateLedger());
     Plan plan = MakePlan(*snapshot, inputs);
     if (plan.discards_for_space) {
       options_.make_room();
-      inputs.free_bytes = store_.files().FreeBytes() + options_.yielding_bytes();
+      inputs.room = DiskRoom::Of(store_.UpdateLedger());
       plan = MakePlan(*snapshot, inputs);
     }
+    const bool writes = std::ranges::any_of(plan.work, Builds);
+    store_.ledger()->SetNeed(runtime::Claim::kJobs, writes ? kRoundBytes : 0);
     wanted.insert(wanted.end(), plan.work.begin(), plan.work.end());
     DropComparisons(*snapshot, plan, wanted);
     if (replaying) plan.work.clear();

@@ -119,6 +119,7 @@ bool Writer::Commit(const std::vector<raft::Write>& writes) {
       break;
     } catch (const Error& error) {
       if (error.code() != Code::kOutOfDiskSpace) throw;
+      if (listener_.make_room()) continue;
       if (!disk_full_.exchange(true)) {
         LogError("{}. This member acknowledges nothing until there is room", error.what());
       }

@@ -25,6 +25,8 @@ class Writer {
   struct Listener {
     std::function<void(uint64_t write_id)> persisted;
     std::function<void(const std::exception&)> failed;
+    // A write found the disk full. Returns whether it has made room.
+    std::function<bool()> make_room = [] { return false; };
   };
 
   Writer(std::shared_ptr<Log> log, Mark& mark, Listener listener);

@@ -101,7 +101,8 @@ std::unique_ptr<store::Store> OpenStore(const Options& options, Repair& repair) 
                            [directory = replica::Directory(options.directory).shelf] {
                              return runtime::Machine::Read(directory);
                            }),
-                       .on_fault = [&repair](const Error& fault) { repair.OnStoreFault(fault); }});
+                       .on_fault = [&repair](const Error& fault) { repair.OnStoreFault(fault); },
+                       .reserve_file = replica::Directory(options.directory).shelf / "RESERVE"});
   };
   const replica::Directory directory(options.directory);
   std::string damage;

@@ -92,7 +92,7 @@ replica::Options WithScheduler(replica::Options options, runtime::Scheduler& sch
 
 // A store cannot open on a full disk, and a partial copy can be fetched again.
 void MakeRoomToOpen(const replica::Directory& directory) {
-  if (!fs::exists(directory.incoming) || fs::space(directory.shelf).available >= kOpeningBytes)
+  if (!fs::exists(directory.incoming) || runtime::AvailableBytes(directory.shelf) >= kOpeningBytes)
     return;
   LogWarning("the partial copy in {} is dropped, since the disk is full",
              directory.incoming.string());
@@ -160,8 +160,8 @@ struct Member::Impl {
              {.memory_bytes = options.job_memory_bytes,
               .threads = options.threads,
               .progress_file = options.directory / kJobProgressName,
-              .make_room = query::TemporaryFile::RevokeAll,
-              .yielding_bytes = [this] { return replica.HistoryBytesBesideStore(); }}) {
+              .make_room = query::TemporaryFile::RevokeAll}) {
+    query::TemporaryFile::ChargeTo(store->ledger());
     machine.FollowSetVersion([this] { return replica.set_version(); });
   }
 

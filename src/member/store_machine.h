@@ -26,7 +26,8 @@ class StoreMachine final : public replica::StateMachine {
   History AppliedHistory() override { return store_.Current()->history(); }
   const RecentStamps& stamps() override { return applier_.stamps(); }
   Position DurablePosition() override { return store_.DurablePosition(); }
-  uint64_t ReserveBytes() override { return store_.ReserveBytes(); }
+  runtime::DiskLedger& ledger() override { return *store_.ledger(); }
+  void UpdateLedger() override { store_.UpdateLedger(); }
   bool FreeDeleted(const std::function<uint64_t()>& room) override {
     return store_.FreeDeleted(room);
   }

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <mutex>
@@ -16,10 +15,9 @@
 namespace underway::query {
 namespace {
 
-constexpr uint64_t kFreeBytesLeft = 512 << 20;
-
 std::mutex open_files_mutex;
 std::set<TemporaryFile*> open_files;
+std::weak_ptr<const runtime::DiskLedger> charged;
 
 // Tables have half of the descriptors, and connections a third.
 void CheckRoomForFile() {
@@ -43,6 +41,12 @@ TemporaryFile::TemporaryFile(std::string_view directory) {
   unlink(path.c_str());
   const std::lock_guard lock(open_files_mutex);
   open_files.insert(this);
+  ledger_ = charged.lock();
+}
+
+void TemporaryFile::ChargeTo(std::weak_ptr<const runtime::DiskLedger> ledger) {
+  const std::lock_guard lock(open_files_mutex);
+  charged = std::move(ledger);
 }
 
 TemporaryFile::~TemporaryFile() {
@@ -79,11 +83,8 @@ void TemporaryFile::CheckNotRevoked() const {
 }
 
 void TemporaryFile::Append(std::string_view bytes) {
-  struct statvfs disk{};
-  if (fstatvfs(file_, &disk) != 0) FailErrno("measure the free space for a large sort");
-  if (disk.f_bavail * disk.f_frsize < kFreeBytesLeft) {
-    Fail(Code::kOutOfDiskSpace, "a large sort would leave under {} MiB of the disk free",
-         kFreeBytesLeft >> 20);
+  if (ledger_ && ledger_->Room(runtime::Claim::kSorts) < bytes.size()) {
+    Fail(Code::kOutOfDiskSpace, "a large sort would leave too little of the disk free");
   }
   while (!bytes.empty()) {
     const ssize_t written = write(file_, bytes.data(), bytes.size());

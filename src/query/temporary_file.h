@@ -4,8 +4,11 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string_view>
+
+#include "runtime/disk_ledger.h"
 
 namespace underway::query {
 
@@ -16,11 +19,13 @@ class TemporaryFile {
   TemporaryFile(const TemporaryFile&) = delete;
   TemporaryFile& operator=(const TemporaryFile&) = delete;
 
-  // Throws before it takes the last of the disk, which the log needs.
+  // Throws if the ledger has no room for it.
   void Append(std::string_view bytes);
   void Read(uint64_t offset, std::span<char> out) const;
   uint64_t size() const { return size_; }
 
+  // The ledger of the disk that holds this process's files.
+  static void ChargeTo(std::weak_ptr<const runtime::DiskLedger> ledger);
   // Empties every file, for a disk that is short of space. Whatever uses one then fails.
   static void RevokeAll();
 
@@ -28,6 +33,7 @@ class TemporaryFile {
   void CheckNotRevoked() const;
 
   int file_;
+  std::shared_ptr<const runtime::DiskLedger> ledger_;
   uint64_t size_ = 0;
   std::atomic<bool> revoked_ = false;
 };

@@ -10,6 +10,7 @@ namespace {
 // Waiting readers and writers hear of progress, and jobs get a step in, after each batch.
 constexpr size_t kBatchEntries = 2048;
 constexpr size_t kBatchBytes = 4 << 20;
+constexpr std::chrono::milliseconds kRoomPollInterval{10};
 
 // A configuration ends its batch: it may raise the time base of the entries after it.
 size_t BatchLength(std::span<const raft::Entry> entries) {
@@ -128,6 +129,10 @@ void ApplyThread::Work() {
 
 void ApplyThread::Apply(std::span<const raft::Entry> entries) {
   while (!entries.empty() && !stopping_) {
+    if (!listener_.has_room()) {
+      std::this_thread::sleep_for(kRoomPollInterval);
+      continue;
+    }
     const size_t count = BatchLength(entries);
     ApplyEntries(entries.first(count), history_, machine_);
     listener_.applied(entries.first(count));

@@ -24,6 +24,8 @@ class ApplyThread {
     // After each batch. Only its last entry can be a configuration.
     std::function<void(std::span<const raft::Entry>)> applied;
     std::function<void(const std::exception&)> failed;
+    // Before each batch, which waits until the disk has room for its effects.
+    std::function<bool()> has_room = [] { return true; };
   };
 
   // `history` is the log's at the machine's position. A store of an old release does not know it.

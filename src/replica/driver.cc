@@ -84,9 +84,12 @@ Driver::Driver(Options options, StateMachine& machine)
                    [this](uint64_t id) {
                      node_.TellIf([id](raft::Node& node) { return node.OnPersisted(id); });
                    },
-               .failed = options_.halt}),
+               .failed = options_.halt,
+               .make_room = [&machine] { return machine.ledger().Draw(runtime::Claim::kLog, 0); }}),
       apply_(machine, recovery_.node.log.HistoryAt(recovery_.node.applied),
-             {.applied = [this](auto entries) { OnApplied(entries); }, .failed = options_.halt}),
+             {.applied = [this](auto entries) { OnApplied(entries); },
+              .failed = options_.halt,
+              .has_room = [this] { return retention_.HasRoomToApply(); }}),
       loader_("log-read", 2),
       resources_{options_, Directory(options_.directory), machine, node_, writer_, threads_},
       checkpoints_(resources_),

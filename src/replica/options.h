@@ -8,6 +8,7 @@
 
 #include "base/set_version.h"
 #include "base/types.h"
+#include "runtime/disk_ledger.h"
 #include "tls/config.h"
 
 namespace underway::runtime {
@@ -52,10 +53,8 @@ struct Options {
 
   // Paces the compression of the history, which stays raw without one.
   runtime::Scheduler* scheduler = nullptr;
-  // On the disk that holds a directory. Tests put a small disk here.
-  std::function<uint64_t(const std::filesystem::path&)> free_bytes = [](const auto& path) {
-    return std::filesystem::space(path).available;
-  };
+  // Measures the log's disk, which need not be the store's. Tests put a small disk here.
+  std::function<uint64_t(const std::filesystem::path&)> free_bytes = runtime::AvailableBytes;
   // Frees what disk space can be done without, when it is short.
   std::function<void()> make_room = [] {};
   // Ends the process after a fault that the member cannot serve through. Any thread calls it.

@@ -107,12 +107,6 @@ void Replica::AwaitApplied(Position position, Deadline deadline, Done done) {
 
 std::shared_ptr<const log::Log> Replica::log() const { return driver_->writer_.log(); }
 
-uint64_t Replica::HistoryBytesBesideStore() const {
-  const Resources& resources = driver_->resources_;
-  const uint64_t bytes = resources.history.bytes();
-  return bytes == 0 || resources.directory.LogIsApart() ? 0 : bytes;
-}
-
 std::vector<raft::Entry> Replica::ReadHistory(Position first, size_t max_bytes) {
   return driver_->history_reader_.Read(first, max_bytes);
 }

@@ -99,8 +99,6 @@ class Replica {
   // kChangeStreamHistoryLost if no member has it, kDataCorruptionDetected if the only copy is
   // damaged, and a retryable error if a member that may have it cannot say.
   std::vector<raft::Entry> ReadHistory(Position first, size_t max_bytes);
-  // What the history takes of the store's disk. It gives that back as the disk fills.
-  uint64_t HistoryBytesBesideStore() const;
 
   // --- Time. None of these takes a lock. ---
 

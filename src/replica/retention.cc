@@ -9,17 +9,17 @@
 namespace underway::replica {
 namespace {
 
+using runtime::Claim;
+
 constexpr std::chrono::milliseconds kInterval{200};
 constexpr std::chrono::seconds kFreeingInterval{1};
 // Each segment of 64 MiB is an open file, so the log takes a sixteenth of those allowed.
 constexpr uint64_t kBytesPerDescriptor = 4 << 20;
 // A history no longer than this is quick to replay, with its builds.
 constexpr uint64_t kShortHistoryBytes = 16 << 20;
-// Beyond what the store and the writes under way need. Deletes and drops use it.
-constexpr uint64_t kSpareBytes = 32 << 20;
-// This much before that, the log keeps only kTightRetentionBytes, and as much again for members
-// that need it.
-constexpr uint64_t kTightBytes = 256 << 20;
+// The memtables may always hold this much, so that a member on a full disk still applies drops.
+constexpr uint64_t kLeastFlushableBytes = 1 << 20;
+// Without room for old log it keeps only this, and as much again for members that need it.
 constexpr uint64_t kTightRetentionBytes = 16 << 20;
 // A follower stops taking entries this far below the limit, for those on their way, and resumes a
 // little lower. What is left of the grace is more than a majority's apply may lag.
@@ -44,7 +44,8 @@ void Retention::Run() {
       const raft::Status status = resources_.node.status();
       if (status.installing) {
         least_unapplied_ = UINT64_MAX;
-        resources_.history.Clear();  // The copy needs the room, and brings another log.
+        flushable_bytes_ = UINT64_MAX;  // The install waits for apply.
+        resources_.history.Clear();     // The copy needs the room, and brings another log.
         continue;
       }
       tracker_.ReportLastUnboundedCopy(resources_.machine.LastUnboundedCopy());
@@ -76,11 +77,10 @@ void Retention::InBackground(const char* name, std::atomic<bool>& running,
 
 // With writes refused, nothing else would flush the deletes or compact them.
 void Retention::FreeDeleted() {
-  const auto free = [this] { return resources_.options.free_bytes(resources_.directory.shelf); };
-  for (bool more = true; more && tight_ && resources_.threads.Sleep({});) {
-    const uint64_t spare = std::min(kSpareBytes, free() / 2);
-    more = resources_.machine.FreeDeleted(
-        [&] { return resources_.threads.Sleep({}) ? std::max(free(), spare) - spare : 0; });
+  const auto room = [this] {
+    return resources_.threads.Sleep({}) ? ledger_.Room(Claim::kCompactions) : 0;
+  };
+  while (tight_ && resources_.threads.Sleep({}) && resources_.machine.FreeDeleted(room)) {
   }
   resources_.threads.Sleep(kFreeingInterval);
 }
@@ -108,26 +108,40 @@ void Retention::MeasureSpace(const raft::Status& status) {
   const std::shared_ptr<const log::Log> log = resources_.writer.log();
   const Position earlier = std::exchange(measured_at_, status.durable);
   inflow_.Add(earlier < status.durable ? log->BytesAfter(earlier) : 0);
-  const uint64_t log_needs = kSpareBytes + inflow_.ReserveBytes();
-  const uint64_t store_needs =
-      log_needs + 2 * log->BytesAfter(status.applied) + resources_.machine.ReserveBytes();
-  const auto lacks = [&](uint64_t more) {
-    const auto& free_bytes = resources_.options.free_bytes;
-    return free_bytes(resources_.directory.shelf) < store_needs + more ||
-           free_bytes(resources_.directory.log) < log_needs + more;
+  resources_.machine.UpdateLedger();
+  ledger_.Replenish();
+  flushable_bytes_ = FlushableBytes();
+  const uint64_t unapplied = log->BytesAfter(status.applied);
+  const uint64_t old_log = log->BytesAfter(0) - unapplied + resources_.history.bytes();
+  ledger_.SetHeld(Claim::kOldLog, old_log < kGraceBytes || resources_.directory.LogIsApart()
+                                      ? 0
+                                      : old_log - kGraceBytes);
+
+  // The writes under way: what will be logged before a refusal takes hold, and what waits for a
+  // flush and a compaction.
+  const uint64_t coming = inflow_.ReserveBytes();
+  const uint64_t owed = coming + 2 * unapplied;
+  const auto lacks = [&](Claim claim) {
+    const uint64_t log_disk = resources_.options.free_bytes(resources_.directory.log);
+    return ledger_.Room(claim) <= owed ||
+           runtime::DiskLedger::RoomOnLogDisk(claim, log_disk) <= coming;
   };
-  while (lacks(kTightBytes) && resources_.history.Shrink(0, INT64_MAX)) {
+  while (lacks(Claim::kOldLog) && resources_.history.Shrink(0, INT64_MAX)) {
   }
-  if (lacks(0)) resources_.options.make_room();
-  const bool is_short = lacks(0);
+  if (lacks(Claim::kWrites)) resources_.options.make_room();
+  const bool is_short = lacks(Claim::kWrites);
   tracker_.ReportShortOfSpace(is_short);
-  tight_ = lacks(kTightBytes);
-  const uint64_t free = resources_.options.free_bytes(resources_.directory.shelf);
-  room_ = free - std::min(free, store_needs + kTightBytes);
+  tight_ = lacks(Claim::kOldLog);
+  room_ = std::max(ledger_.Room(Claim::kOldLog), owed) - owed;
   if (!is_short) return;
   // A compaction frees nothing that a checkpoint still links, so it would only use up the room.
-  checkpoints_.Limit(resources_.options.free_bytes(resources_.directory.shelf) / 2);
+  checkpoints_.Limit(ledger_.available() / 2);
   InBackground("free-deleted", freeing_, [this] { FreeDeleted(); });
+}
+
+// Half, since the log and compactions write too until the next measurement.
+uint64_t Retention::FlushableBytes() const {
+  return std::max(ledger_.Room(Claim::kFlushes) / 2, kLeastFlushableBytes);
 }
 
 uint64_t Retention::KeptBytes() const {
@@ -153,16 +167,18 @@ void Retention::Trim(const raft::Status& status, Position needed) {
   const uint64_t unflushed = log->BytesAfter(machine.DurablePosition());
   const uint64_t unapplied = log->BytesAfter(status.applied);
   const Position damaged = resources_.damaged_through;
-  if (unflushed > unapplied + std::min(keep, kReplayBytes) || machine.DurablePosition() < damaged) {
+  const bool due = unflushed > unapplied + std::min(keep, kReplayBytes) || !HasRoomToApply() ||
+                   machine.DurablePosition() < damaged;
+  // A flush cannot be given up.
+  if (due && ledger_.Room(Claim::kFlushes) >= ledger_.need(Claim::kFlushes)) {
     // It can wait long behind other flushes, and each of those frees some of the log.
     InBackground("retention-sync", flushing_, [&machine] { machine.Sync(); });
   }
   least_unapplied_ = std::min(least_unapplied_, unapplied);
   // Entries that are not committed do not count: committing them may take more entries. Nor does
-  // the log that it began with, while there is room to flush: applying that log frees it.
-  const uint64_t free = resources_.options.free_bytes(resources_.directory.shelf);
-  const uint64_t began_with = free > kTightBytes ? least_unapplied_ : 0;
-  takes_entries_ = unapplied <= log->BytesAfter(status.commit) + began_with + std::max(keep, free);
+  // the log that it began with: applying that log frees it.
+  takes_entries_ = unapplied <= log->BytesAfter(status.commit) + least_unapplied_ +
+                                    std::max(keep, ledger_.Room(Claim::kLog));
   const uint64_t margin = kBacklogMarginBytes + (backlogged_ ? kResumeBytes : 0);
   backlogged_ =
       unflushed + margin > LimitBytes(held_bytes) &&

@@ -6,8 +6,8 @@
 //
 // What it trims joins the history, which is kept for Options::history_time as far as room allows.
 //
-// It also tells the set when this member is short of space. The history gives way first, then the
-// log, and then what was deleted.
+// It also acts for the log in the ledger of disk space, and tells the set when this member is short
+// of space. The history gives way first, then the log, and then what was deleted.
 //
 // Trimming never waits for a flush, so what is not yet flushed is bounded by the store's memtables.
 // What is not yet applied is bounded by refusing writes on a leader, and entries on a follower.
@@ -40,6 +40,9 @@ class Retention {
   // False while the entries that wait for apply take more room than the disk has left. The store
   // will need that room for them. Any thread.
   bool TakesEntries() const { return takes_entries_; }
+  // False while more in the memtables might not fit on the disk. A flush then lets the log be
+  // trimmed, and so a long log is applied in whatever room there is. Any thread.
+  bool HasRoomToApply() const { return ledger_.need(runtime::Claim::kFlushes) < flushable_bytes_; }
   // Whether the entries that wait for apply are about to take the log past its limit. Any thread.
   bool Backlogged() const { return backlogged_; }
 
@@ -50,6 +53,7 @@ class Retention {
   void Guard(const std::function<void()>& work);
   void InBackground(const char* name, std::atomic<bool>& running, std::function<void()> work);
   void FreeDeleted();
+  uint64_t FlushableBytes() const;
   uint64_t KeptBytes() const;
   void MeasureSpace(const raft::Status& status);
   void Trim(const raft::Status& status, Position needed);
@@ -60,6 +64,8 @@ class Retention {
   Resources& resources_;
   Checkpoints& checkpoints_;
   StatusTracker& tracker_;
+  runtime::DiskLedger& ledger_ = resources_.machine.ledger();
+  std::atomic<uint64_t> flushable_bytes_ = FlushableBytes();
   Inflow inflow_;
   Position measured_at_ = kMaxPosition;
   std::atomic<bool> tight_ = false;  // The disk is short of space, or soon will be.

@@ -9,6 +9,7 @@
 
 #include "base/committed.h"
 #include "base/recent_stamps.h"
+#include "runtime/disk_ledger.h"
 
 namespace underway::replica {
 
@@ -38,8 +39,9 @@ class StateMachine {
   virtual const RecentStamps& stamps() = 0;
   // No crash takes the state back before this position. Any thread.
   virtual Position DurablePosition() = 0;
-  // The disk space that it needs to store and compact what it has applied. Any thread.
-  virtual uint64_t ReserveBytes() = 0;
+  // Of the disk that it is stored on. UpdateLedger enters its needs there. Any thread.
+  virtual runtime::DiskLedger& ledger() = 0;
+  virtual void UpdateLedger() = 0;
   // One step towards giving back the space of what was deleted, within what `room` says is left.
   // Returns false if there is nothing more to try. Any thread, one call at a time.
   virtual bool FreeDeleted(const std::function<uint64_t()>& room) = 0;

@@ -18,7 +18,10 @@ constexpr const char* kExtension = ".col";
 constexpr const char* kTableExtension = ".sst";
 // It covers a table's properties, which hold a random number of its writer's and the table's own.
 constexpr uint64_t kIdentityBytes = 4096;
-constexpr uint64_t kTableBytesPerReserved = 20;
+// Files are written only with this much room, and a share of the tables' size, so that they are not
+// soon removed again.
+constexpr uint64_t kLeastRoomBytes = 128 << 20;
+constexpr uint64_t kTableBytesPerRoom = 40;
 
 metrics::Counter discarded("underway_column_files_discarded_total",
                            "Column files that were missing, damaged, or removed for space.");
@@ -39,8 +42,13 @@ class FileInput : public column::Input {
 
 }  // namespace
 
-ColumnFiles::ColumnFiles(rocksdb::Env& env, const fs::path& directory, ColumnOptions options)
-    : env_(env), options_(options), tables_(env, directory), files_(env, directory / kDirectory) {
+ColumnFiles::ColumnFiles(rocksdb::Env& env, const fs::path& directory, ColumnOptions options,
+                         const runtime::DiskLedger& ledger)
+    : env_(env),
+      options_(options),
+      ledger_(ledger),
+      tables_(env, directory),
+      files_(env, directory / kDirectory) {
   for (const std::string& name : engine::ListDirectory(env, directory / kDirectory)) {
     if (!name.ends_with(kExtension)) RemoveFile(name);
   }
@@ -163,21 +171,14 @@ void ColumnFiles::Survey() {
   }
 }
 
-double ColumnFiles::FreeShareOfReserve() const {
+bool ColumnFiles::HasRoom() const {
   const ColumnCoverage all = coverage();
-  const uint64_t reserve =
-      options_.reserve_bytes + (all.covered_bytes + all.uncovered_bytes) / kTableBytesPerReserved;
-  try {
-    return static_cast<double>(tables_.FreeBytes()) / static_cast<double>(reserve);
-  } catch (const Error&) {
-    return 1;  // Whoever writes next finds out.
-  }
+  return ledger_.Room(runtime::Claim::kColumns) >=
+         kLeastRoomBytes + (all.covered_bytes + all.uncovered_bytes) / kTableBytesPerRoom;
 }
 
-bool ColumnFiles::HasRoom() const { return FreeShareOfReserve() >= 1; }
-
 void ColumnFiles::MakeRoom() {
-  while (FreeShareOfReserve() < 0.5) {
+  while (ledger_.Room(runtime::Claim::kColumns) == 0) {
     std::unique_lock lock(mutex_);
     const auto largest = std::ranges::max_element(
         known_, {}, [](const auto& table) { return table.second.column_bytes; });

@@ -16,6 +16,7 @@
 #include "base/error.h"
 #include "column/file.h"
 #include "engine/files.h"
+#include "runtime/disk_ledger.h"
 #include "store/column_options.h"
 
 namespace underway::store {
@@ -34,7 +35,8 @@ class ColumnFiles {
 
   // `directory` holds the tables. Call it before RocksDB opens them, since it removes unfinished
   // files.
-  ColumnFiles(rocksdb::Env& env, const std::filesystem::path& directory, ColumnOptions options);
+  ColumnFiles(rocksdb::Env& env, const std::filesystem::path& directory, ColumnOptions options,
+              const runtime::DiskLedger& ledger);
   // Once RocksDB has removed the tables that a crash left unlisted.
   void RemoveOrphans();
 
@@ -56,7 +58,7 @@ class ColumnFiles {
   std::vector<Table> Uncovered() const { return List(/*covered=*/false); }
   // Notices files that somebody removed.
   void Survey();
-  // Data comes first: see ColumnOptions::reserve_bytes.
+  // They have the last claim on the disk.
   bool HasRoom() const;
   void MakeRoom();
   ColumnCoverage coverage() const;
@@ -73,7 +75,6 @@ class ColumnFiles {
 
   bool IsWorthwhile(const Table& table) const { return table.bytes >= options_.least_table_bytes; }
   std::vector<Table> List(bool covered) const;
-  double FreeShareOfReserve() const;
   bool IsCovered(const std::string& table) const;
   void SetColumnBytes(const std::string& table, uint64_t bytes);
   uint64_t Identity(const std::filesystem::path& table) const;
@@ -81,6 +82,7 @@ class ColumnFiles {
 
   rocksdb::Env& env_;
   const ColumnOptions options_;
+  const runtime::DiskLedger& ledger_;
   const engine::Files tables_;
   engine::Files files_;
 

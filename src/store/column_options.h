@@ -15,9 +15,6 @@ struct ColumnOptions {
   // A smaller table is soon merged, and is read in a millisecond or two. It gets no file.
   uint64_t least_table_bytes = 1 << 20;
   column::Limits limits;
-  // No file is written unless this much of the disk is free, and a twentieth of the tables' size.
-  // Below half of that sum, files are removed.
-  uint64_t reserve_bytes = 512 << 20;
   Clock::duration upkeep_interval = std::chrono::seconds(1);
 };
 

@@ -15,6 +15,7 @@
 #include "engine/compaction_room.h"
 #include "engine/keep_after_failure.h"
 #include "engine/properties.h"
+#include "engine/reserve_files.h"
 #include "engine/stalls.h"
 #include "engine/table_reads.h"
 #include "runtime/workers.h"
@@ -28,7 +29,6 @@ namespace {
 
 constexpr uint64_t kMemtableEntryBytes = 32;  // Besides its key and value.
 constexpr uint64_t kLargeCompactionBytes = uint64_t{2} << 30;
-constexpr uint64_t kLeastFreeBytes = 8 << 20;  // That compactions leave, besides room to flush.
 constexpr size_t kMemtablesToPace = 3;
 constexpr std::chrono::seconds kLongestPace{1};  // Less than a leader may stand still.
 constexpr double kSlowDiskBytes =
@@ -148,6 +148,7 @@ class Database::CacheUpdater : public rocksdb::WriteBatch::Handler {
 Database::Database(const Tuning& tuning, std::filesystem::path directory, bool create)
     : env_(tuning.env),
       scheduler_(tuning.scheduler),
+      ledger_(tuning.ledger),
       directory_(std::move(directory)),
       flush_bytes_(tuning.flush_bytes),
       on_fault_([report = tuning.on_fault](const Error& fault) {
@@ -155,8 +156,8 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
         runtime::RunInUsualClass([report, fault] { report(fault); });
       }),
       guarded_env_(rocksdb::NewCompositeEnv(std::make_shared<engine::CompactionRoom>(
-          std::make_shared<engine::KeepAfterFailure>(env_, stopped_),
-          [this] { return kLeastFreeBytes + unflushed_bytes_ + flushing_bytes_; }))),
+          engine::WithReserve(std::make_shared<engine::KeepAfterFailure>(env_, stopped_), *ledger_),
+          *ledger_))),
       values_(tuning.value_cache_bytes) {
   if (tuning.value_cache_bytes > tuning.least_value_bytes) {
     cache_keeper_ = engine::KeepCache(*scheduler_, values_, tuning.least_value_bytes);
@@ -174,7 +175,7 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
   files_.emplace(env_, directory_ / kFilesDirectory);
   files_->RemoveUnfinished();
   options.listeners.push_back(
-      NewColumnListener(columns_.emplace(env_, directory_, tuning.columns)));
+      NewColumnListener(columns_.emplace(env_, directory_, tuning.columns, *ledger_)));
 
   rocksdb::DB* opened = nullptr;
   const rocksdb::Status status =
@@ -246,17 +247,26 @@ bool Database::WritesAreSlowed() const { return engine::WritesAreSlowed(*db_); }
 
 // A memtable is flushed, and then compacted with all of level 0 and a part of what lies below. The
 // families need not have room for that at the same time, since a compaction can be given up.
-uint64_t Database::ReserveBytes() {
-  uint64_t newest = 2 * Property(rocksdb::DB::Properties::kCurSizeAllMemTables);
-  uint64_t most_older = 0;
+void Database::UpdateLedger() {
+  ClaimRoomToFlush();
+  uint64_t newest = ledger_->need(runtime::Claim::kFlushes);
+  uint64_t most_older = 0, largest = 0;
   for (int i = 0; i < kFamilyCount; ++i) {
     uint64_t older = 0;
     ForEachTable(Pin(static_cast<Family>(i)), [&](int level, const auto& table) {
       (level == 0 ? newest : older) += table.size;
+      largest = std::max(largest, table.size);
     });
     most_older = std::max(most_older, older);
   }
-  return newest + std::min(most_older, kLargeCompactionBytes);
+  ledger_->SetNeed(runtime::Claim::kCompactions,
+                   newest + std::min(most_older, kLargeCompactionBytes));
+  ledger_->SetLargestTable(largest);
+  ledger_->SetHeld(runtime::Claim::kColumns, columns_->coverage().column_bytes);
+}
+
+void Database::ClaimRoomToFlush() {
+  if (!retired_) ledger_->SetNeed(runtime::Claim::kFlushes, unflushed_bytes_ + flushing_bytes_);
 }
 
 uint64_t Database::Property(const std::string& name) const {
@@ -322,6 +332,7 @@ void Database::EndStep(rocksdb::WriteBatch& batch, Position position) {
   // Of all records in the meta family, only this batch's and later ones reach the ticket.
   const Ticket ticket = db_->GetLatestSequenceNumber() + 1;
   Write(batch);
+  ClaimRoomToFlush();
   last_ = {ticket, position};
   ++epoch_;
 }
@@ -402,6 +413,7 @@ void Database::OnFlushed(rocksdb::SequenceNumber newest) {
     durable_position_ = flushing_.front().position;
   }
   flushing_bytes_ = std::min<uint64_t>(flushing_bytes_, flushing_.size() * flush_bytes_);
+  ClaimRoomToFlush();
   flushed_.notify_all();
 }
 

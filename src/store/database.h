@@ -53,12 +53,13 @@ class Database {
   }
   engine::Postponer& postponer() { return postponer_; }
   runtime::Scheduler& scheduler() const { return *scheduler_; }
+  const runtime::DiskLedger& ledger() const { return *ledger_; }
   // After each flush or ingest. Well before writes stall, lets flushes and compactions go at once.
   void HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family);
   bool WritesAreSlowed() const;
   bool HasManyLevel0Tables() const;  // In any family.
-  // See Store::ReserveBytes.
-  uint64_t ReserveBytes();
+  // See Store::UpdateLedger.
+  void UpdateLedger();
   // Summed over the families.
   uint64_t Property(const std::string& name) const;
 
@@ -141,11 +142,13 @@ class Database {
   void WriteToMemtables(rocksdb::WriteBatch& batch);
   void RecheckPinned(const rocksdb::SstFileMetaData& table) const;
   void WatchStalls();
+  void ClaimRoomToFlush();
   void StartFlush();
   void OnFlushed(rocksdb::SequenceNumber newest);
 
   rocksdb::Env& env_;
   const std::shared_ptr<runtime::Scheduler> scheduler_;
+  const std::shared_ptr<runtime::DiskLedger> ledger_;
   const std::filesystem::path directory_;
   const uint64_t flush_bytes_;
   const std::function<void(const Error&)> on_fault_;

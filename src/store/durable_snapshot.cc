@@ -27,7 +27,8 @@ fs::path DirectoryOf(const Database& database, catalog::CollectionId collection)
 DurableSnapshot::DurableSnapshot(std::shared_ptr<Database> database, const fs::path& directory)
     : database_(std::move(database)),
       files_(*database_->db().GetEnv(), directory),
-      columns_(*database_->db().GetEnv(), directory, database_->columns().options()) {}
+      columns_(*database_->db().GetEnv(), directory, database_->columns().options(),
+               database_->ledger()) {}
 
 std::unique_ptr<DurableSnapshot> DurableSnapshot::Take(Store& store,
                                                        catalog::CollectionId collection,

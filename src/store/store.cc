@@ -362,7 +362,12 @@ void Store::Recheck(const fs::path& file) const { database()->Recheck(file); }
 
 void Store::RecheckSideBuffers() const { database()->Recheck(Family::kSide); }
 
-uint64_t Store::ReserveBytes() const { return database()->ReserveBytes(); }
+const std::shared_ptr<runtime::DiskLedger>& Store::ledger() const { return state_->tuning.ledger; }
+
+runtime::DiskLedger& Store::UpdateLedger() const {
+  database()->UpdateLedger();
+  return *ledger();
+}
 
 void Store::MarkCheckpoint(const fs::path& directory, int set_version) const {
   WriteCopyMarker(state_->tuning.env, directory, std::max(set_version, LeastSetVersion()));

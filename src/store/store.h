@@ -18,6 +18,7 @@
 #include "base/error.h"
 #include "base/types.h"
 #include "engine/files.h"
+#include "runtime/disk_ledger.h"
 #include "runtime/scheduler.h"
 #include "store/column_options.h"
 #include "store/snapshot.h"
@@ -42,6 +43,7 @@ struct Options {
   // It must not call the store. A damaged side buffer is left to its job.
   std::function<void(const Error&)> on_fault = [](const Error&) {};
   ColumnOptions columns;
+  std::filesystem::path reserve_file;  // On the same disk. See runtime::DiskLedger.
 };
 
 struct Statistics {
@@ -139,8 +141,10 @@ class Store {
   // Has every column file written again, for a caller that found one to disagree with its table.
   void DiscardColumns(const Error& cause);
 
-  // The disk space that the next flushes and compactions may take.
-  uint64_t ReserveBytes() const;
+  // Of the store's disk.
+  const std::shared_ptr<runtime::DiskLedger>& ledger() const;
+  // Enters what the next compactions need, and returns the ledger.
+  runtime::DiskLedger& UpdateLedger() const;
 
   Statistics statistics() const;
 

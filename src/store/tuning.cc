@@ -35,6 +35,16 @@ uint64_t CacheBytes(const Options& options) {
   return options.cache_bytes != 0 ? options.cache_bytes : runtime::Memory::Read().total_bytes / 12;
 }
 
+std::shared_ptr<runtime::DiskLedger> NewLedger(rocksdb::Env& env, const Options& options) {
+  const auto available = [&env, directory = options.directory.string()] {
+    // A disk that cannot be measured must cost no job its work. Whoever writes next finds out.
+    constexpr uint64_t kUnknown = uint64_t{1} << 50;
+    uint64_t bytes = 0;
+    return env.GetFreeSpace(directory, &bytes).ok() ? bytes : kUnknown;
+  };
+  return std::make_shared<runtime::DiskLedger>(available, options.reserve_file);
+}
+
 }  // namespace
 
 const char* FamilyName(Family family) { return kFamilies[static_cast<size_t>(family)].name; }
@@ -42,6 +52,7 @@ const char* FamilyName(Family family) { return kFamilies[static_cast<size_t>(fam
 Tuning::Tuning(const Options& options)
     : env(options.env != nullptr ? *options.env : engine::PacedEnv()),
       scheduler(options.scheduler),
+      ledger(NewLedger(env, options)),
       on_fault(options.on_fault),
       threads(options.threads != 0 ? options.threads
                                    : std::clamp(scheduler->machine().threads() / 2, 2, 8)),

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "engine/options.h"
 #include "engine/partitioner.h"
+#include "runtime/disk_ledger.h"
 #include "runtime/scheduler.h"
 #include "store/column_options.h"
 #include "store/layout.h"
@@ -25,6 +26,7 @@ struct Tuning {
 
   rocksdb::Env& env;
   std::shared_ptr<runtime::Scheduler> scheduler;
+  std::shared_ptr<runtime::DiskLedger> ledger;
   std::function<void(const Error&)> on_fault;
   int threads;
   std::shared_ptr<rocksdb::Cache> cache;

@@ -17,7 +17,7 @@ class Rounds {
  public:
   explicit Rounds(Node& node)
       : env_{node.store(), options_, memory_, throttle_, progress_},
-        work_(job::MakePlan(*node.store().Current(), {.free_bytes = uint64_t{1} << 40}).work.at(0)),
+        work_(job::MakePlan(*node.store().Current(), {}).work.at(0)),
         builder_(env_, work_) {
     throttle_.SetRate(10'000);  // About a hundred documents in a round.
   }
@@ -31,7 +31,7 @@ class Rounds {
   job::Phase phase() const { return builder_.state().phase; }
 
  private:
-  const job::Options options_{.threads = 1, .checkpoint_interval = {}, .reserve_disk_bytes = 0};
+  const job::Options options_{.threads = 1, .checkpoint_interval = {}};
   job::MemoryPool memory_{options_.memory_bytes};
   job::Throttle throttle_;
   job::Progress progress_;

@@ -20,9 +20,7 @@ fs::path ManifestOf(const Node& node) {
   return generation / name;
 }
 
-job::Work FirstWork(Node& node) {
-  return job::MakePlan(*node.store().Current(), {.free_bytes = uint64_t{1} << 40}).work.at(0);
-}
+job::Work FirstWork(Node& node) { return job::MakePlan(*node.store().Current(), {}).work.at(0); }
 
 // The node's first job. A migration never gets its turn to switch.
 struct Job {

@@ -80,7 +80,7 @@ void Node::Open() {
   runner_.emplace(store(), job::Options{.memory_bytes = 32 << 20,
                                         .threads = 2,
                                         .checkpoint_interval = {},
-                                        .reserve_disk_bytes = 0,
+
                                         .max_fan_in = 4});
   db_->applier().OnCatalogChange([this](const auto&) { runner_->Wake(); });
 }

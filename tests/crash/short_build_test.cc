@@ -24,8 +24,7 @@ class ShortBuildTest : public testing::TestWithParam<std::tuple<Scenario, int>> 
     job::Progress progress;
     const job::Environment env{node.store(), options_, memory, throttle, progress};
     node.ApplyThrough(log_.last());
-    const job::Work work =
-        job::MakePlan(*node.store().Current(), {.free_bytes = uint64_t{1} << 40}).work.at(0);
+    const job::Work work = job::MakePlan(*node.store().Current(), {}).work.at(0);
     cuts_ = node.ImagesDuring([&] {
       std::optional<job::Builder> builder;
       Position flushed = log_.loaded();

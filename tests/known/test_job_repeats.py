@@ -21,8 +21,8 @@ def test_a_build_that_waits_for_space_holds_up_a_migration(make_set):
     store = member.dir / "store"
     used = sum(path.stat().st_size for path in store.rglob("*"))
     preload(member, "small_disk")
-    # Jobs pause below 256 MiB free, and are discarded below 128.
-    member.env |= {"DISK_DIR": str(store), "DISK_BYTES": str(used + (230 << 20))}
+    # Jobs pause below 192 MiB free, and are discarded below 64.
+    member.env |= {"DISK_DIR": str(store), "DISK_BYTES": str(used + (166 << 20))}
     members.start()
     migration.limit(0)
     migration.control("resume")

@@ -18,8 +18,8 @@ def test_a_lone_job_that_has_begun_does_not_wait_for_space(make_set):
     member.stop()
     used = sum(path.stat().st_size for path in member.dir.rglob("*"))
     preload(member, "small_disk")
-    # Jobs pause below 256 MiB free. That leaves 48 MiB for 114 MiB of keys.
-    member.env |= {"DISK_DIR": str(member.dir), "DISK_BYTES": str(used + ((256 + 48) << 20))}
+    # Jobs pause below 192 MiB and the store's size. That leaves about 48 MiB for 114 MiB of keys.
+    member.env |= {"DISK_DIR": str(member.dir), "DISK_BYTES": str(used + ((212 + 48) << 20))}
     members.start()
     indexes = [{"key": {"v": 1, f"k{i}": 1}} for i in range(60)]
     reply = member.client.shop.command(

@@ -18,9 +18,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kRetryInterval = 500ms;
-// Applying a log takes about its own size, until a flush lets it be trimmed. A new copy would gain
-// little on one that is shorter than the least.
-constexpr uint64_t kLeastApplyBytes = 16 << 20, kMostApplyBytes = 256 << 20;
+// Applying a log takes about its own size, until flushes let a segment be trimmed. A new copy would
+// gain little on a log that is shorter than the least.
+constexpr uint64_t kLeastApplyBytes = 16 << 20, kMostApplyBytes = 128 << 20;
 constexpr std::array kBestFirst = {Completeness::kEverything, Completeness::kIndexes,
                                    Completeness::kUniqueIndexes, Completeness::kAnything};
 
@@ -139,18 +139,16 @@ std::optional<Download> CatchUp::Obtain(const raft::SnapshotNeed& need, uint64_t
   return std::nullopt;
 }
 
-// A member whose store cannot flush stops, and only a flush frees its log. A new copy may bring a
-// shorter log. This is an estimate, so it never drops two in a row.
+// Without that room the member would wait for good. A new copy may bring a shorter log.
 void CatchUp::DropIfNoRoomToApply(const Download& download) {
   const Directory& directory = resources_.directory;
   const uint64_t needed = std::min(download.spool()->BytesAfter(0), kMostApplyBytes);
   // A log that moves to another disk leaves its room behind.
-  if (std::exchange(dropped_last_, false) || needed < kLeastApplyBytes || directory.LogIsApart()) {
+  if (needed < kLeastApplyBytes || directory.LogIsApart()) {
     return;
   }
   const uint64_t replaced = BytesIn(directory.store) + resources_.writer.log()->BytesAfter(0);
-  if (resources_.options.free_bytes(directory.shelf) + replaced >= needed) return;
-  dropped_last_ = true;
+  if (resources_.machine.ledger().Room(runtime::Claim::kFlushes) + replaced >= needed) return;
   download.Abandon();
   std::filesystem::remove_all(directory.incoming);
   Fail(Code::kOutOfDiskSpace,

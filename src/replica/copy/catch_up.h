@@ -47,7 +47,6 @@ class CatchUp {
   const Handshake& handshake_;
   ApplyThread& apply_;
   const Installed installed_;
-  bool dropped_last_ = false;  // By DropIfNoRoomToApply. Under the storage mutex.
   mutable std::mutex mutex_;
   Failures failures_;
 };

@@ -337,7 +337,7 @@ def test_a_follower_that_cannot_apply_keeps_its_log_within_the_retention(make_se
     assert wait_until(slow.client.shop.notes.find_one)
 
 
-@pytest.mark.parametrize("free_mb", [None, 257])
+@pytest.mark.parametrize("free_mb", [None, 257, 100])
 def test_a_follower_takes_entries_while_it_applies_a_long_log_that_it_began_with(make_set, free_mb):
     members = make_set(3)
     slow = members.followers()[0]

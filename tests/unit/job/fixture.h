@@ -109,9 +109,11 @@ class JobTest : public testing::Test {
     db_->Change(catalog::CommitJob{job});
   }
 
+  // With this much free, jobs have no room.
+  uint64_t JobsLine() { return store().UpdateLedger().Line(runtime::Claim::kJobs); }
+
   Plan CurrentPlan() {
-    return MakePlan(*db_->Current(),
-                    {.free_bytes = disk_.free_bytes, .reserve_bytes = options_.reserve_disk_bytes});
+    return MakePlan(*db_->Current(), {.room = DiskRoom::Of(store().UpdateLedger())});
   }
 
   // One round of the planned work. False once that work has ended.

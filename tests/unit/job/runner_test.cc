@@ -178,7 +178,7 @@ TEST_F(RunnerTest, OnlyAJobThatHasBegunHoldsUpAnother) {
 
 TEST_F(RunnerTest, WaitsForSpaceGivesUpItsCopyNearAFullDiskAndBeginsAgain) {
   Fill(3000);
-  const uint64_t reserve = options_.reserve_disk_bytes;
+  const uint64_t reserve = JobsLine();
   disk_.free_bytes = reserve + 1000;
   const catalog::JobId job = StartBuild({note_}, /*rate=*/20);
   AwaitIdle();
@@ -187,7 +187,7 @@ TEST_F(RunnerTest, WaitsForSpaceGivesUpItsCopyNearAFullDiskAndBeginsAgain) {
 
   disk_.free_bytes = 2 * reserve;
   AwaitScanned(job, 5);
-  disk_.free_bytes = reserve - 1;
+  disk_.free_bytes = reserve * 3 / 4;
   Await([&] { return runner_->Idle() && runner_->State(job).stalled; });
   EXPECT_EQ(Layout().live.targets.size(), 2);
 
@@ -210,7 +210,7 @@ TEST_F(RunnerTest, FilesThatCanBeRevokedGoBeforeAJobsWork) {
   runner_->Stop();
   const store::Prefix begun = Layout().live.targets.at(1).prefix;
 
-  disk_.free_bytes = options_.reserve_disk_bytes / 4;
+  disk_.free_bytes = JobsLine() / 4;
   options_.make_room = [this] { disk_.free_bytes = 1 << 30; };
   Restart();
   Limit(job, 0);
@@ -221,16 +221,12 @@ TEST_F(RunnerTest, FilesThatCanBeRevokedGoBeforeAJobsWork) {
 }
 
 TEST_F(RunnerTest, AJobLeavesTheRoomWithoutWhichWritesAreRefused) {
-  options_.reserve_disk_bytes = 1 << 20;
-  runner_.emplace(store(), options_);
-  runner_->Start();
   padding_ = 1000;
   Fill(20'000);
   store().Barrier();
   const catalog::JobId job = StartBuild({serial_}, /*rate=*/20);
   AwaitScanned(job, 5);
-  disk_.free_bytes = 10 << 20;
-  ASSERT_GT(store().ReserveBytes(), disk_.free_bytes);
+  disk_.free_bytes = store().UpdateLedger().Line(runtime::Claim::kWrites) + 1;
   Limit(job, 0);
   Await([&] {
     return runner_->Idle() && (runner_->State(job).stalled || Text(job, "phase") == "waiting");
@@ -257,7 +253,7 @@ TEST_F(RunnerTest, AFewOddDocumentsDoNotKeepABuildFromStarting) {
     }
   }
   store().Barrier();
-  disk_.free_bytes = options_.reserve_disk_bytes + (20 << 20);  // The index takes 3 MiB.
+  disk_.free_bytes = JobsLine() + (20 << 20);  // The index takes 3 MiB.
   const catalog::JobId job = StartBuild({note_});
   AwaitIdle();
   ASSERT_EQ(Text(job, "note"), "");
@@ -281,7 +277,7 @@ TEST_F(RunnerTest, AMemberWithoutRoomToMigrateSaysSoAndKeepsItsFormat) {
   padding_ = 1000;
   Fill(5000);
   store().Barrier();
-  disk_.free_bytes = options_.reserve_disk_bytes + (6 << 20);
+  disk_.free_bytes = JobsLine() + (6 << 20);
   const catalog::JobId job = StartMigration(kFormat2);
   AwaitIdle();
   EXPECT_THAT(Text(job, "note"), HasSubstr("it needs"));
@@ -305,8 +301,8 @@ TEST_F(RunnerTest, AJobBeginsOnlyInRoomThatOtherJobsWillNotNeed) {
   const auto working = [&](uint64_t free_mib) {  // Each needs about 8.
     std::vector<catalog::JobId> jobs;
     const uint64_t full_grown = uint64_t{2} << 30;
-    const Plan plan = MakePlan(*db_->Current(), {.free_bytes = full_grown + (free_mib << 20),
-                                                 .store_reserve_bytes = full_grown});
+    const Plan plan = MakePlan(*db_->Current(),
+                               {.room = {.bytes = free_mib << 20, .compaction_bytes = full_grown}});
     std::ranges::transform(plan.work, std::back_inserter(jobs), &Work::job);
     return jobs;
   };
@@ -335,8 +331,8 @@ TEST_F(RunnerTest, AMigrationAsksForTheRoomByWhichItsCopyRaisesTheStoresReserve)
   store().Barrier();
   StartMigration(kFormat2);
   const auto begins = [&](uint64_t reserve_mib, uint64_t more_mib) {
-    const PlanInputs inputs{.free_bytes = (reserve_mib + more_mib) << 20,
-                            .store_reserve_bytes = reserve_mib << 20};
+    const PlanInputs inputs{
+        .room = {.bytes = more_mib << 20, .compaction_bytes = reserve_mib << 20}};
     return !MakePlan(*db_->Current(), inputs).work.empty();
   };
   EXPECT_FALSE(begins(200, 10));  // About 8 for the job, and 5 for the reserve.
@@ -354,7 +350,7 @@ TEST_F(RunnerTest, AMigrationNeedsATurnToCopyOnlyIfSpaceIsShortAndAlwaysOneToSwi
   };
   runner_.emplace(store(), options_, Hooks{.turns = turns});
   runner_->Start();
-  disk_.free_bytes = options_.reserve_disk_bytes + (9 << 20);
+  disk_.free_bytes = JobsLine() + (9 << 20);
   const catalog::JobId job = StartMigration(kFormat2);
   AwaitIdle();
   EXPECT_EQ(runner_->State(job).need, coordinator::Need::kCopyTurn);
@@ -412,7 +408,7 @@ TEST_F(RunnerTest, APausedComparisonIsKeptUntilItsTablesAreReplacedAndTheDiskIsS
   runner_->Start();
   EXPECT_THAT(store::DurableSnapshot::List(store()), testing::SizeIs(1));
 
-  const uint64_t free_bytes = disk_.free_bytes.exchange(options_.reserve_disk_bytes);
+  const uint64_t free_bytes = disk_.free_bytes.exchange(JobsLine());
   Await([&] { return store::DurableSnapshot::List(store()).empty(); });
   disk_.free_bytes = free_bytes;
   db_->Change(catalog::ControlJob{.job = job, .paused = false});

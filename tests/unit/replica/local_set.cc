@@ -27,7 +27,10 @@ std::optional<Error> Await(const std::function<void(Done)>& call) {
   return outcome->get_future().get();
 }
 
-ListMachine::ListMachine(fs::path file) : file_(std::move(file)) { Load(); }
+ListMachine::ListMachine(fs::path file, std::function<uint64_t()> free_bytes)
+    : file_(std::move(file)), ledger_(std::move(free_bytes)) {
+  Load();
+}
 
 void ListMachine::Load() {
   const auto file = log::Disk::Real().Open(file_);
@@ -145,7 +148,8 @@ LocalMember::~LocalMember() {
 void LocalMember::Start() {
   fs::create_directories(options.directory);
   const std::lock_guard lock(mutex_);
-  machine = std::make_unique<ListMachine>(options.directory / "list");
+  machine = std::make_unique<ListMachine>(options.directory / "list",
+                                          [this] { return options.free_bytes(options.directory); });
   replica = std::make_unique<Replica>(options, *machine);
   replica->Start();
 }

@@ -20,12 +20,13 @@ std::optional<Error> Await(const std::function<void(Done)>& call);
 
 class ListMachine final : public StateMachine {
  public:
-  explicit ListMachine(std::filesystem::path file);
+  explicit ListMachine(std::filesystem::path file, std::function<uint64_t()> free_bytes = {});
 
   Position AppliedPosition() override;
   History AppliedHistory() override;
   Position DurablePosition() override { return durable_; }
-  uint64_t ReserveBytes() override { return 0; }
+  runtime::DiskLedger& ledger() override { return ledger_; }
+  void UpdateLedger() override {}
   bool FreeDeleted(const std::function<uint64_t()>& /*room*/) override { return false; }
   const RecentStamps& stamps() override {
     static const RecentStamps kNone;
@@ -62,6 +63,7 @@ class ListMachine final : public StateMachine {
   void Load();
 
   const std::filesystem::path file_;
+  runtime::DiskLedger ledger_;
   std::mutex mutex_;
   std::vector<std::string> entries_;
   History history_;

@@ -69,18 +69,16 @@ class DocumentScanTest : public StoreTest, public testing::WithParamInterface<ca
   DocumentScanTest() { Open(path()); }
 
   // Every table gets columns, in many groups, and layers stay until they are told to settle.
-  void Open(const fs::path& directory, rocksdb::Env* env = nullptr, uint64_t least_table_bytes = 0,
-            uint64_t reserve_bytes = 0) {
+  void Open(const fs::path& directory, rocksdb::Env* env = nullptr,
+            uint64_t least_table_bytes = 0) {
     held_.reset();
-    db_.emplace(
-        Options{
-            .directory = directory,
-            .cache_bytes = 16 << 20,
-            .threads = 2,
-            .env = env,
-            .settle_pause = std::chrono::hours(1),
-            .columns = {least_table_bytes, {96, 0.8}, reserve_bytes, std::chrono::milliseconds(5)}},
-        2);
+    db_.emplace(Options{.directory = directory,
+                        .cache_bytes = 16 << 20,
+                        .threads = 2,
+                        .env = env,
+                        .settle_pause = std::chrono::hours(1),
+                        .columns = {least_table_bytes, {96, 0.8}, std::chrono::milliseconds(5)}},
+                2);
   }
 
   void Write(test::RandomDocuments& documents, int count, int ids, const std::string& ns = kNs) {
@@ -262,7 +260,15 @@ TEST_F(DocumentScanTest, ColumnsGiveWayOnADiskThatIsNearlyFull) {
   Create();
   Fill(0, 1000, 200);
   store().Barrier();
-  Open(path(), nullptr, 0, /*reserve_bytes=*/10 * store().files().FreeBytes());
+  struct NearlyFull : rocksdb::EnvWrapper {
+    NearlyFull() : EnvWrapper(Default()) {}
+    rocksdb::Status GetFreeSpace(const std::string& /*path*/, uint64_t* bytes) override {
+      *bytes = 300 << 20;
+      return {};
+    }
+  };
+  static NearlyFull disk;
+  Open(path(), &disk);
   Fill(1000, 500, 200);
   store().Barrier();
   Await([&] { return fs::is_empty(path() / "generation-1/columns"); });

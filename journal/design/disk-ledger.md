@@ -1,0 +1,20 @@
+# One ledger of disk space
+
+**Problem.** Ten places decided whether the disk had room, each with its own threshold and with two meanings of "free". Sorts and column files ignored what
+compactions need. Nothing kept room for a flush, so a follower could take entries until it exited (KB663, KB742), and the guard against that made it decline
+entries that it had room for (KB664). Another program could take the room that deletes need to free anything (KB262).
+
+| Option | Outcome |
+|---|---|
+| Users reserve bytes before each write and return them after | Not built. RocksDB does not know a compaction's output beforehand, and a leaked reservation is a new way to stop |
+| Each class registers a function that sheds its space, which the ledger calls | Not built. The history may be shrunk by one thread only, and a store's generation can be replaced, so the callbacks needed locks and lifetimes |
+| Each claim posts its need and its holdings as two numbers, and a line is the sum of the earlier needs | Chosen. It has no callbacks. Each holder already had a timer, and now sheds when it finds no room |
+| A reserve in a file without a name | Rejected. It vanishes when the member stops, which is when the store most needs it to open again |
+
+**The reserve** is the file `RESERVE`, as large as the memtables and the largest table. It is drawn a mebibyte at a time, only after a write has failed, and the write
+is then repeated at its own offset. Releasing it whenever the disk is low would hand it to the program that is filling the disk.
+
+**Apply waits** while the memtables hold half of what is free. A flush then lets the log be trimmed, so a long log is applied in little room, and a disk that is
+simply too small makes the member fall behind instead of exiting.
+
+**Not covered.** Preallocation means little on copy-on-write file systems and thin volumes. A log on a disk of its own has no reserve, since a full disk only delays it.

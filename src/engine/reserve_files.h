@@ -1,0 +1,16 @@
+// Lets RocksDB's writes draw on the member's reserve when they find the disk full.
+#pragma once
+
+#include <rocksdb/file_system.h>
+
+#include <memory>
+
+#include "runtime/disk_ledger.h"
+
+namespace underway::engine {
+
+// Every write draws as a flush does, so compactions must be limited above it. See CompactionRoom.
+std::shared_ptr<rocksdb::FileSystem> WithReserve(const std::shared_ptr<rocksdb::FileSystem>& files,
+                                                 runtime::DiskLedger& ledger);
+
+}  // namespace underway::engine

@@ -1,0 +1,100 @@
+#include "runtime/disk_ledger.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace underway::runtime {
+namespace {
+
+constexpr uint64_t kMiB = 1 << 20;
+// Each claim's line lies this far above the needs of those before it, since needs are estimates
+// and a holder takes a moment to notice that it is short.
+constexpr std::array<uint64_t, 9> kMarginMiB = {0, 0, 8, 32, 64, 128, 192, 288, 320};
+constexpr uint64_t kReserveStepBytes = 4 * kMiB;
+// The reserve does not grow into this, so that small files can still be written.
+constexpr uint64_t kUnreservedBytes = 8 * kMiB;
+constexpr uint64_t kLeastDrawBytes = kMiB;
+constexpr uint64_t kStatBlockBytes = 512;
+
+uint64_t Margin(Claim claim) { return kMarginMiB[static_cast<size_t>(claim)] * kMiB; }
+uint64_t Beyond(uint64_t bytes, uint64_t line) { return bytes - std::min(bytes, line); }
+
+// A copy of the directory may have made the file sparse.
+uint64_t AllocatedBytes(const std::filesystem::path& path) {
+  struct stat file{};
+  if (stat(path.c_str(), &file) != 0) return 0;
+  return std::min<uint64_t>(file.st_size, file.st_blocks * kStatBlockBytes);
+}
+
+}  // namespace
+
+uint64_t AvailableBytes(const std::filesystem::path& path) {
+  return std::filesystem::space(path).available;
+}
+
+DiskLedger::DiskLedger(std::function<uint64_t()> available, std::filesystem::path reserve_file)
+    : available_(std::move(available)),
+      reserve_file_(std::move(reserve_file)),
+      reserved_(AllocatedBytes(reserve_file_)) {
+  static_assert(kMarginMiB.size() == kClaims);
+}
+
+uint64_t DiskLedger::Line(Claim claim) const {
+  uint64_t needs = 0;
+  for (size_t earlier = 0; earlier < static_cast<size_t>(claim); ++earlier) {
+    needs += accounts_[earlier].need;
+    if (static_cast<Claim>(earlier) == Claim::kCompactions) needs = std::max(needs, +reserved_);
+  }
+  return needs + Margin(claim);
+}
+
+uint64_t DiskLedger::RoomWith(Claim claim, uint64_t more) const {
+  return Beyond(available_() + reserved_ + more, Line(claim));
+}
+
+uint64_t DiskLedger::RoomAtBest(Claim claim) const {
+  uint64_t held = 0;
+  for (size_t later = static_cast<size_t>(claim) + 1; later < kClaims; ++later) {
+    held += accounts_[later].held;
+  }
+  return RoomWith(claim, held);
+}
+
+uint64_t DiskLedger::RoomOnLogDisk(Claim claim, uint64_t available) {
+  return Beyond(available, Margin(claim));
+}
+
+void DiskLedger::Replenish() {
+  if (reserve_file_.empty()) return;
+  const std::lock_guard lock(reserve_mutex_);
+  const uint64_t steps = (Line(Claim::kCompactions) + largest_table_) / kReserveStepBytes + 1;
+  const uint64_t wanted = steps * kReserveStepBytes;
+  if (wanted > reserved_) {
+    const uint64_t possible = reserved_ + Beyond(available_(), kUnreservedBytes);
+    if (possible > reserved_) Resize(std::min(wanted, possible));
+  } else if (wanted < reserved_ && Room(Claim::kOldLog) == 0) {
+    Resize(wanted);  // Otherwise it would shrink and grow again with every flush.
+  }
+}
+
+bool DiskLedger::Draw(Claim claim, uint64_t bytes) {
+  const std::lock_guard lock(reserve_mutex_);
+  const uint64_t drawn = std::min(bytes + kLeastDrawBytes, Beyond(reserved_, Line(claim)));
+  return drawn > 0 && Resize(reserved_ - drawn);
+}
+
+bool DiskLedger::Resize(uint64_t bytes) {
+  const int file = open(reserve_file_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600);
+  if (file < 0) return false;
+  const auto size = static_cast<off_t>(bytes);
+  const int result = bytes > reserved_ ? fallocate(file, 0, 0, size) : ftruncate(file, size);
+  close(file);
+  reserved_ = AllocatedBytes(reserve_file_);
+  return result == 0;
+}
+
+}  // namespace underway::runtime

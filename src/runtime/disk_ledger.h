@@ -1,0 +1,87 @@
+// The one account of a member's disk space. Every user of the disk asks it how much it may write.
+//
+// Claims have a fixed order. A claim may use only what is free beyond the needs of all claims
+// before it, so as the disk fills, they run out from the last to the first. A holder that finds
+// itself short gives back what it can, and so its bytes count as free for the claims before it.
+//
+// The first three claims also have a real reserve: a preallocated file, which no other program can
+// take. They draw on it when a write finds the disk full.
+//
+// Thread-safe.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <mutex>
+
+namespace underway::runtime {
+
+enum class Claim : uint8_t {
+  kFlushes,      // Of what has been applied. Only a flush lets the log be trimmed.
+  kLog,          // New entries, and applying them.
+  kCompactions,  // One that does not fit is given up.
+  kWrites,       // Inserts and updates are refused without room. Deletes and drops are not.
+  kBegunJobs,    // An unfinished index or copy is discarded without room.
+  kSorts,        // Of queries.
+  kJobs,         // A job waits without room.
+  kOldLog,       // Applied entries, kept for other members and as history.
+  kColumns,
+};
+
+// What an unprivileged process may still write to the disk that holds `path`.
+uint64_t AvailableBytes(const std::filesystem::path& path);
+
+class DiskLedger {
+ public:
+  // `available` measures the disk. Without a `reserve_file` there is no real reserve.
+  explicit DiskLedger(std::function<uint64_t()> available, std::filesystem::path reserve_file = {});
+
+  // What a claim expects to write soon. Later claims leave that free.
+  void SetNeed(Claim claim, uint64_t bytes) { account(claim).need = bytes; }
+  uint64_t need(Claim claim) const { return account(claim).need; }
+  // What a claim would give back if it were short.
+  void SetHeld(Claim claim, uint64_t bytes) { account(claim).held = bytes; }
+
+  // The free bytes, with the reserve, below which `claim` has no room.
+  uint64_t Line(Claim claim) const;
+  // What it may write now.
+  uint64_t Room(Claim claim) const { return RoomWith(claim, 0); }
+  // What it may write once the later claims have given way.
+  uint64_t RoomAtBest(Claim claim) const;
+  // The same order on a disk that holds only a log.
+  static uint64_t RoomOnLogDisk(Claim claim, uint64_t available);
+  // Not counting the reserve.
+  uint64_t available() const { return available_(); }
+
+  // The reserve is to hold the flushes and the rewriting of one table of this size.
+  void SetLargestTable(uint64_t bytes) { largest_table_ = bytes; }
+  // Brings the reserve to that size, as far as the disk allows. Call it a few times a second.
+  void Replenish();
+  // After a write of `bytes` found the disk full: frees that much of the reserve, unless an earlier
+  // claim needs it. Returns whether the write is worth another try.
+  bool Draw(Claim claim, uint64_t bytes);
+
+ private:
+  struct Account {
+    std::atomic<uint64_t> need = 0;
+    std::atomic<uint64_t> held = 0;
+  };
+  static constexpr size_t kClaims = static_cast<size_t>(Claim::kColumns) + 1;
+
+  Account& account(Claim claim) { return accounts_[static_cast<size_t>(claim)]; }
+  const Account& account(Claim claim) const { return accounts_[static_cast<size_t>(claim)]; }
+  uint64_t RoomWith(Claim claim, uint64_t more) const;
+  bool Resize(uint64_t bytes);  // The caller holds the lock.
+
+  const std::function<uint64_t()> available_;
+  const std::filesystem::path reserve_file_;
+  std::array<Account, kClaims> accounts_;
+  std::atomic<uint64_t> largest_table_ = 0;
+  std::mutex reserve_mutex_;
+  std::atomic<uint64_t> reserved_ = 0;
+};
+
+}  // namespace underway::runtime

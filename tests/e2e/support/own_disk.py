@@ -1,0 +1,25 @@
+"""A small file system of a member's own, which really fills."""
+
+import contextlib
+import subprocess
+
+import pytest
+
+
+@contextlib.contextmanager
+def own_disk(member, megabytes):
+    member.dir.mkdir(parents=True, exist_ok=True)
+    command = ["mount", "-t", "tmpfs", "-o", f"size={megabytes}m,mode=700", "tmpfs", member.dir]
+    if subprocess.run(command, capture_output=True, check=False).returncode != 0:
+        pytest.skip("it needs the right to mount")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", member.dir], check=True)
+
+
+def fill(path):
+    """Takes every free byte of the disk, as another program might."""
+    with contextlib.suppress(OSError), path.open("ab", buffering=0) as file:
+        while True:
+            file.write(bytes(1 << 20))

@@ -1,0 +1,68 @@
+#include "runtime/disk_ledger.h"
+
+#include <gtest/gtest.h>
+
+#include "support/temp_dir.h"
+
+namespace underway::runtime {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kMiB = 1 << 20;
+
+class DiskLedgerTest : public testing::Test {
+ protected:
+  uint64_t Reserved() const { return fs::exists(file_) ? fs::file_size(file_) : 0; }
+  // Another program takes all that is left.
+  void Fill() { unused_ = Reserved(); }
+
+  const test::TempDir dir_;
+  const fs::path file_ = dir_.path() / "RESERVE";
+  uint64_t unused_ = 1000 * kMiB;
+  DiskLedger ledger_{[this] { return unused_ - Reserved(); }, file_};
+};
+
+TEST_F(DiskLedgerTest, ClaimsRunOutFromTheLastToTheFirst) {
+  ledger_.SetNeed(Claim::kFlushes, 5 * kMiB);
+  ledger_.SetNeed(Claim::kCompactions, 50 * kMiB);
+  for (int last = static_cast<int>(Claim::kColumns); last > 0; --last) {
+    unused_ = ledger_.Line(static_cast<Claim>(last));
+    EXPECT_EQ(ledger_.Room(static_cast<Claim>(last)), 0);
+    EXPECT_GT(ledger_.Room(static_cast<Claim>(last - 1)), 0);
+  }
+}
+
+TEST_F(DiskLedgerTest, OnlyWhatLaterClaimsHoldCountsAsFree) {
+  ledger_.SetHeld(Claim::kOldLog, 7);
+  ledger_.SetHeld(Claim::kColumns, 3);
+  EXPECT_EQ(ledger_.RoomAtBest(Claim::kJobs), ledger_.Room(Claim::kJobs) + 10);
+  EXPECT_EQ(ledger_.RoomAtBest(Claim::kOldLog), ledger_.Room(Claim::kOldLog) + 3);
+}
+
+TEST_F(DiskLedgerTest, AFullDiskStillHasRoomToFlushAndToRewriteATable) {
+  ledger_.SetNeed(Claim::kFlushes, 5 * kMiB);
+  ledger_.SetLargestTable(10 * kMiB);
+  ledger_.Replenish();
+  Fill();
+  EXPECT_GT(ledger_.Room(Claim::kCompactions), 10 * kMiB);
+  EXPECT_EQ(ledger_.Room(Claim::kWrites), 0);
+  EXPECT_EQ(DiskLedger([] { return 0; }, file_).Room(Claim::kFlushes), Reserved());
+}
+
+TEST_F(DiskLedgerTest, TheLogCannotDrawWhatFlushesNeed) {
+  ledger_.SetNeed(Claim::kFlushes, 5 * kMiB);
+  ledger_.Replenish();
+  const uint64_t whole = Reserved();
+  while (ledger_.Draw(Claim::kLog, 0)) Fill();
+  EXPECT_EQ(Reserved(), 5 * kMiB);
+  while (ledger_.Draw(Claim::kFlushes, 0)) Fill();
+  ledger_.Replenish();
+  EXPECT_EQ(Reserved(), 0);
+  unused_ = 100 * kMiB;
+  ledger_.Replenish();
+  EXPECT_EQ(Reserved(), whole);
+}
+
+}  // namespace
+}  // namespace underway::runtime
