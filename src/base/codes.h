@@ -83,6 +83,9 @@
   X(QueryExceededMemoryLimitNoDiskUseAllowed, 292) \
   X(DataCorruptionDetected, 300) \
   X(MechanismUnavailable, 334) \
+  X(CannotConvertIndexToUnique, 359) \
+  X(CollectionUUIDMismatch, 361) \
+  X(UserWritesBlocked, 371) \
   X(SocketException, 9001) \
   X(NotWritablePrimary, 10107) \
   X(BSONObjectTooLarge, 10334) \

@@ -1,4 +1,4 @@
-// The replicated catalog: collections, indexes, views, jobs and users.
+// The replicated catalog: collections, indexes, views, jobs, users and write blocks.
 //
 // Invariant: it is a pure function of the log, so every member holds the same catalog at the same
 // position. What a member has built so far is not here but in its own store::Layout.
@@ -17,6 +17,7 @@
 #include "base/persistent_map.h"
 #include "base/types.h"
 #include "bson/value.h"
+#include "catalog/write_block.h"
 
 namespace underway::catalog {
 
@@ -131,7 +132,8 @@ struct Catalog {
   PersistentMap<std::string, bson::Document>
       views;              // {viewOn, pipeline}, by an ns that no collection has.
   Format default_format;  // Of new collections.
-  std::map<MemberId, uint64_t> verifications;  // How often each member has been verified.
+  PersistentMap<std::string, WriteBlock> write_blocks;  // By name.
+  std::map<MemberId, uint64_t> verifications;           // How often each member has been verified.
   uint64_t next_id = 1;
   // These three follow from the collections.
   Collections retiring;         // Those with retired indexes.
@@ -153,7 +155,7 @@ std::string Encode(const Catalog& catalog);
 Catalog Decode(std::string_view bytes);
 
 // The same in parts, so that storing a change costs only as much as the change. Each collection,
-// view, job and user is a part, and the rest is the head, which Decode reads too.
+// view, job, user and write block is a part, and the rest is the head, which Decode reads too.
 std::string EncodeHead(const Catalog& catalog);
 bool IsHead(std::string_view bytes);
 using PartSink = std::function<void(const std::string& key, std::optional<std::string_view> bytes)>;

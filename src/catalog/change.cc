@@ -157,6 +157,29 @@ class Editor {
     Put(std::move(collection));
   }
 
+  void operator()(const SetWriteBlock& change) {
+    const auto before = catalog_.write_blocks;
+    const WriteBlock* old = before.Find(change.name);
+    if (old == nullptr && !change.block) return;
+    if (!change.block) {
+      catalog_.write_blocks.Erase(change.name);
+    } else if (old != nullptr && old->epoch > change.block->epoch) {
+      Fail(Code::kUserWritesBlocked, "the write block has been taken over");
+    } else if (old == nullptr && before.size() == kMaxWriteBlocks) {
+      Fail(Code::kIllegalOperation, "a set holds at most {} write blocks", kMaxWriteBlocks);
+    } else {
+      catalog_.write_blocks.Put(change.name, *change.block);
+    }
+    // Writers take a collection at a new address for redefined, and judge their work again.
+    for (const auto& [ns, collection] : PersistentMap(catalog_.collections)) {
+      if ((old != nullptr && old->scope.Covers(ns)) ||
+          (change.block && change.block->scope.Covers(ns))) {
+        Put(*collection);
+      }
+    }
+    result.changed = true;
+  }
+
   void operator()(const DropCollection& change) {
     if (catalog_.views.Find(change.ns)) {
       catalog_.views.Erase(change.ns);

@@ -143,13 +143,18 @@ struct RenameCollection {
   std::string to;
   bool drop_target = false;
 };
+// Sets the block of this name, or without one lifts it. Refused if its epoch would fall.
+struct SetWriteBlock {
+  std::string name;
+  std::optional<WriteBlock> block;
+};
 
 // The order is stored in logs: add only at the end.
 using Change =
     std::variant<CreateCollection, DropCollection, DropDatabase, StartBuild, DropIndexes, HideIndex,
                  StartMigration, Vote, LapseVotes, AssignSlots, Enforce, CommitJob, AbortJob,
                  ControlJob, SetDefaultFormat, SetUser, ReplaceIndex, ForgetRetired, SetUniqueness,
-                 SetExpiry, SetOptions, SetView, RenameCollection>;
+                 SetExpiry, SetOptions, SetView, RenameCollection, SetWriteBlock>;
 
 // Whether the two would hold the same entries, refuse the same writes and expire the same
 // documents.

@@ -70,6 +70,7 @@ void Fields(Catalog& catalog, auto&& field) {
   field("jobs", catalog.jobs);
   field("users", catalog.users);
   field("views", catalog.views);
+  field("writeBlocks", catalog.write_blocks);
   field("defaultFormat", catalog.default_format);
   field("verifications", catalog.verifications);
   field("nextId", catalog.next_id);
@@ -92,6 +93,11 @@ void Fields(RenameCollection& change, auto&& field) {
   field("ns", change.ns);
   field("to", change.to);
   field("dropTarget", change.drop_target);
+}
+
+void Fields(SetWriteBlock& change, auto&& field) {
+  field("name", change.name);
+  field("block", change.block);
 }
 
 void Fields(SetOptions& change, auto&& field) {
@@ -207,6 +213,7 @@ constexpr char kCollectionPart = 'c';
 constexpr char kJobPart = 'j';
 constexpr char kUserPart = 'u';
 constexpr char kViewPart = 'v';
+constexpr char kWriteBlockPart = 'w';
 
 template <class Map>
 void EncodeChanged(char kind, const Map& before, const Map& after, const PartSink& sink,
@@ -248,6 +255,7 @@ std::string EncodeHead(const Catalog& catalog) {
   head.jobs = {};
   head.users = {};
   head.views = {};
+  head.write_blocks = {};
   return bson::EncodeRecord(head, kHeadVersion).Release();
 }
 
@@ -262,6 +270,8 @@ void EncodeParts(const Catalog& before, const Catalog& after, const PartSink& si
                 [](const Job& job) { return bson::EncodeRecord(job, kVersion); });
   EncodeChanged(kUserPart, before.users, after.users, sink, std::identity());
   EncodeChanged(kViewPart, before.views, after.views, sink, std::identity());
+  EncodeChanged(kWriteBlockPart, before.write_blocks, after.write_blocks, sink,
+                [](const WriteBlock& block) { return bson::EncodeRecord(block, kVersion); });
 }
 
 void DecodePart(std::string_view key, std::string_view bytes, Catalog& catalog) {
@@ -271,6 +281,9 @@ void DecodePart(std::string_view key, std::string_view bytes, Catalog& catalog) 
   } else if (key.starts_with(kJobPart)) {
     const auto job = bson::DecodeRecord<Job>(bytes, kVersion, "a job's definition");
     catalog.jobs.Put(job.id, job);
+  } else if (key.starts_with(kWriteBlockPart)) {
+    const auto block = bson::DecodeRecord<WriteBlock>(bytes, kVersion, "a write block");
+    catalog.write_blocks.Put(block.name, block);
   } else if (key.starts_with(kUserPart) || key.starts_with(kViewPart)) {
     auto& records = key.starts_with(kUserPart) ? catalog.users : catalog.views;
     records.Put(std::string(key.substr(1)),

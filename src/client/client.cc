@@ -48,25 +48,33 @@ Namespace Namespace::Parse(std::string_view text) {
 }
 
 bson::Document Client::Exchange(const std::string& address, std::string_view database,
-                                bson::View command, bool needs_leader) {
+                                bson::View command, bool needs_leader, Statements statements) {
+  CheckStop();
   std::string header;
   wire::BeginMessage(header, 1);
   bson::Builder body(std::move(header));
   body.AddAll(command).Add("lsid", session_.view()).Add("$clusterTime", clock_.gossip());
   if (!needs_leader) body.Open("$readPreference").Add("mode", "secondaryPreferred").Close();
   std::string message = body.Add("$db", database).FinishBytes();
+  if (!statements.field.empty()) wire::AddSequence(message, statements.field, statements.documents);
   wire::End(message, 0);
 
   // Out of the map while in use, so that a failure closes it.
   std::unique_ptr<Connection> connection = std::move(connections_[address]);
   if (!connection || connection->IsClosed()) connection = LogIn(*topology_, address);
   connection->Send(message, Clock::now() + topology_->uri().selection_timeout);
-  bson::Document reply(
-      connection->Receive([&] { RequireUsable(topology_->Current(), address, needs_leader); }));
+  bson::Document reply(connection->Receive([&] {
+    CheckStop();
+    RequireUsable(topology_->Current(), address, needs_leader);
+  }));
   connections_[address] = std::move(connection);
   clock_.Observe(reply);
-  ThrowIfFailed(reply);
+  statements.field.empty() ? ThrowIfFailed(reply) : ThrowIfCommandFailed(reply);
   return reply;
+}
+
+void Client::CheckStop() const {
+  if (stop_.stop_requested()) Fail(Code::kInterrupted, "stopped");
 }
 
 void Client::Retry(const std::function<void()>& attempt) const {
@@ -79,6 +87,7 @@ void Client::Retry(const std::function<void()>& attempt) const {
       spent += kRetryPause + std::min<Clock::duration>(Clock::now() - began, 1s);
       if (!MayRetry(error) || spent > topology_->uri().selection_timeout) throw;
     }
+    CheckStop();
     std::this_thread::sleep_for(kRetryPause);
   }
 }
@@ -116,10 +125,22 @@ void Client::Change(std::string_view database, bson::View command,
 }
 
 bson::Document Client::Write(std::string_view database, bson::View command) {
+  return Write(database, command, {});
+}
+
+bson::Document Client::Write(std::string_view database, bson::View command, Statements statements) {
   bson::Builder write;
   write.AddAll(command).Open("writeConcern").Add("w", "majority").Close();
   if (IsReplicated()) write.Add("txnNumber", ++transactions_);
-  return Run(database, write.Finish());
+  const bson::Document numbered = write.Finish();
+  bson::Document reply;
+  Retry([&] { reply = Exchange(LeaderNow(), database, numbered, true, statements); });
+  return reply;
+}
+
+void Client::JoinSession(std::string_view uuid, int64_t last_write) {
+  session_ = SessionId(uuid);
+  transactions_ = last_write;
 }
 
 bson::Document Client::RunOn(const std::string& address, std::string_view database,
@@ -128,27 +149,12 @@ bson::Document Client::RunOn(const std::string& address, std::string_view databa
 }
 
 void Client::ForEach(std::string_view database, bson::View command, const Visit& visit) {
-  std::string leader;
-  bson::Document reply;
-  Retry([&] { reply = Exchange(leader = LeaderNow(), database, command, true); });
-  Drain(leader, std::move(reply), visit);
+  Cursor(*this, database, command).Drain(visit);
 }
 
 void Client::ForEachOn(const std::string& address, std::string_view database, bson::View command,
                        const Visit& visit) {
-  Drain(address, RunOn(address, database, command), visit);
-}
-
-void Client::Drain(const std::string& address, bson::Document reply, const Visit& visit) {
-  for (std::string_view batch = "firstBatch";; batch = "nextBatch") {
-    const bson::View cursor = bson::ToDocument(bson::Field(reply, "cursor"));
-    for (const auto& row : bson::ToArray(bson::Field(cursor, batch))) visit(bson::ToDocument(row));
-    const int64_t id = bson::ToInteger(bson::Field(cursor, "id"));
-    if (id == 0) return;
-    const Namespace ns = Namespace::Parse(bson::ToString(bson::Field(cursor, "ns")));
-    reply = RunOn(address, ns.database,
-                  Command("getMore", id).Add("collection", ns.collection).Finish());
-  }
+  Cursor(*this, address, database, command).Drain(visit);
 }
 
 bool Client::IsReplicated() {
@@ -165,6 +171,41 @@ bool Client::IsUnderway() {
     if (error.code() != Code::kUnauthorized) throw;
   }
   return true;
+}
+
+Cursor::Cursor(Client& client, std::string_view database, bson::View command) : client_(client) {
+  client.Retry(
+      [&] { reply_ = client.Exchange(address_ = client.LeaderNow(), database, command, true); });
+}
+
+Cursor::Cursor(Client& client, std::string address, std::string_view database, bson::View command)
+    : client_(client),
+      address_(std::move(address)),
+      reply_(client.RunOn(address_, database, command)) {}
+
+bson::Element Cursor::operator[](std::string_view name) const {
+  return bson::Field(bson::ToDocument(bson::Field(reply_, "cursor")), name);
+}
+
+bson::View Cursor::batch() const {
+  const bson::Element first = (*this)["firstBatch"];
+  return bson::ToArray(first.value.missing() ? (*this)["nextBatch"] : first);
+}
+
+bool Cursor::Advance(bson::View options) {
+  const int64_t id = bson::ToInteger((*this)["id"]);
+  if (id == 0) return false;
+  const Namespace ns = Namespace::Parse(bson::ToString((*this)["ns"]));
+  reply_ = client_.RunOn(
+      address_, ns.database,
+      Command("getMore", id).Add("collection", ns.collection).AddAll(options).Finish());
+  return true;
+}
+
+void Cursor::Drain(const Client::Visit& visit) {
+  do {
+    for (const bson::Element& row : batch()) visit(bson::ToDocument(row));
+  } while (Advance());
 }
 
 int64_t PinSnapshot(Client& client) {

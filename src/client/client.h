@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <stop_token>
 #include <string>
 
 #include "bson/builder.h"
@@ -31,11 +32,19 @@ bson::Builder Command(std::string_view name, const T& value) {
   return command;
 }
 
+// The statements of a write command, which travel beside it.
+struct Statements {
+  std::string_view field;
+  std::string_view documents;  // One after another.
+};
+
 class Client {
  public:
   using Visit = std::function<void(bson::View)>;
 
-  explicit Client(std::shared_ptr<const Topology> topology) : topology_(std::move(topology)) {}
+  // Once `stop` is requested, calls throw Code::kInterrupted.
+  explicit Client(std::shared_ptr<const Topology> topology, std::stop_token stop = {})
+      : topology_(std::move(topology)), stop_(std::move(stop)) {}
   explicit Client(const Uri& uri) : Client(std::make_shared<Topology>(uri)) {}
 
   // On the leader, and again on the next one if it fails: `command` must bear repeating.
@@ -46,6 +55,10 @@ class Client {
               const std::function<bool(const Error&)>& took_effect);
   // A write that takes effect once, however often it must be sent. It waits for a majority.
   bson::Document Write(std::string_view database, bson::View command);
+  // The same, but the errors of single statements are left in the reply.
+  bson::Document Write(std::string_view database, bson::View command, Statements statements);
+  // Goes on in the session with this UUID, and numbers its writes from after `last_write`.
+  void JoinSession(std::string_view uuid, int64_t last_write);
   // One attempt on one member, whatever its role.
   bson::Document RunOn(const std::string& address, std::string_view database, bson::View command);
 
@@ -67,16 +80,42 @@ class Client {
   const ClusterClock& clock() const { return clock_; }
 
  private:
+  friend class Cursor;
+
   bson::Document Exchange(const std::string& address, std::string_view database, bson::View command,
-                          bool needs_leader);
-  void Drain(const std::string& address, bson::Document reply, const Visit& visit);
+                          bool needs_leader, Statements statements = {});
+  void CheckStop() const;
   std::string LeaderNow() const;
 
   std::shared_ptr<const Topology> topology_;
   std::map<std::string, std::unique_ptr<Connection>> connections_;
-  const bson::Document session_ = NewSessionId();
+  std::stop_token stop_;
+  bson::Document session_ = NewSessionId();
   int64_t transactions_ = 0;
   ClusterClock clock_;
+};
+
+// The batches of a command that opens a cursor. It stays with one member, and borrows the client.
+class Cursor {
+ public:
+  // On the leader.
+  Cursor(Client& client, std::string_view database, bson::View command);
+  Cursor(Client& client, std::string address, std::string_view database, bson::View command);
+
+  bson::View batch() const;
+  // Another field of the reply's `cursor`.
+  bson::Element operator[](std::string_view name) const;
+  const std::string& address() const { return address_; }
+
+  // Moves to the next batch, with these further fields of getMore. False if there is none.
+  bool Advance(bson::View options = {});
+  // Visits this batch and all that follow.
+  void Drain(const Client::Visit& visit);
+
+ private:
+  Client& client_;
+  std::string address_;
+  bson::Document reply_;
 };
 
 // Underway only. Returns a position, past every acknowledged write, at which each member keeps its

@@ -24,7 +24,6 @@ constexpr size_t kFirstBufferBytes = 16 << 10;
 // A buffer that small replies fill grows to this.
 constexpr size_t kBatchBufferBytes = 256 << 10;
 constexpr int kPatienceMillis = 50;
-constexpr uint8_t kUuidSubtype = 4;
 
 [[noreturn]] void Throw(bson::View failure) {
   const auto code = bson::ExactInteger(failure["code"]);
@@ -155,10 +154,14 @@ void Dialer::Authenticate(Connection& connection) const {
 }
 
 void ThrowIfFailed(bson::View reply) {
-  if (!bson::IsTruthy(reply["ok"])) Throw(reply);
   const bson::View errors =
       bson::Optional(reply, "writeErrors", bson::ToArray).value_or(bson::View());
   if (!errors.empty()) Throw(bson::ToDocument(errors.front()));
+  ThrowIfCommandFailed(reply);
+}
+
+void ThrowIfCommandFailed(bson::View reply) {
+  if (!bson::IsTruthy(reply["ok"])) Throw(reply);
   if (const auto error = bson::Optional(reply, "writeConcernError", bson::ToDocument))
     Throw(*error);
 }
@@ -187,8 +190,10 @@ void ClusterClock::Observe(bson::View reply) {
   signed_ = seen->bytes();
 }
 
-bson::Document NewSessionId() {
-  return bson::Builder().Add("id", bson::Binary{RandomBytes(16), kUuidSubtype}).Finish();
+bson::Document SessionId(std::string_view uuid) {
+  return bson::Builder().Add("id", bson::Binary{uuid, kUuidSubtype}).Finish();
 }
+
+bson::Document NewSessionId() { return SessionId(RandomBytes(16)); }
 
 }  // namespace underway::client

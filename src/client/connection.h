@@ -72,6 +72,8 @@ class Dialer {
 
 // Throws the failure that a reply reports: its own, a statement's or its write concern's.
 void ThrowIfFailed(bson::View reply);
+// The same, but not a statement's.
+void ThrowIfCommandFailed(bson::View reply);
 
 // Whether a driver would send the request again.
 inline bool MayRetry(const Error& error) {
@@ -101,7 +103,10 @@ class ClusterClock {
   std::string signed_;
 };
 
-// A fresh `lsid`.
+inline constexpr uint8_t kUuidSubtype = 4;
+
+// The `lsid` with these 16 bytes, and a fresh one.
+bson::Document SessionId(std::string_view uuid);
 bson::Document NewSessionId();
 
 }  // namespace underway::client

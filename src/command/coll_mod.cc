@@ -18,7 +18,6 @@ namespace {
 
 using catalog::Uniqueness;
 
-constexpr Code kCannotConvertIndexToUnique{359};
 constexpr size_t kMaxViolationBytes = 256 << 10;
 
 // Lists the first documents that share a key, as MongoDB's `violations`.
@@ -43,7 +42,7 @@ void RefuseDuplicates(const store::CollectionView& collection, const store::Inde
     details.Close().Close();
   }
   if (violations == 0) return;
-  throw Error(kCannotConvertIndexToUnique,
+  throw Error(Code::kCannotConvertIndexToUnique,
               "the index cannot become unique: change the documents that share a key first",
               details.Close().FinishBytes());
 }

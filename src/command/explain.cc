@@ -1,6 +1,7 @@
 // Describes the plan of a read, or of the search that a write begins with. It changes nothing.
 #include <algorithm>
 
+#include "command/mirroring.h"
 #include "command/reads.h"
 #include "command/service.h"
 #include "command/views.h"
@@ -21,6 +22,7 @@ query::Verbosity ParseVerbosity(const Arguments& arguments) {
 
 bson::Document Describe(Call& call, const Request& inner, query::Verbosity verbosity) {
   const std::string_view name = inner.command->name;
+  if (HasIdRange(inner.arguments)) Unsupported("explain of min and max");
   if (name == "aggregate") return OpenPipeline(call, inner)->Explain(call.op(), verbosity);
   if ((name == "find" || name == "count" || name == "distinct") &&
       IsOnView(call, inner.Namespace())) {

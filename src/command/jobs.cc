@@ -111,7 +111,7 @@ void ControlJob(Call& call) {
 }
 
 void ResumeExpiry(Call& call) {
-  call.member().writer().ResumeExpiry(call.AwaitSuccess([](Call&) {}));
+  call.member().writer().LogRecords(write::StageExpiryResume, call.AwaitSuccess([](Call&) {}));
 }
 
 void Migrate(Call& call) {

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "command/mirroring.h"
 #include "command/users.h"
 #include "job/engine.h"
 #include "member/member.h"
 #include "store/store.h"
+#include "write/blocks.h"
 
 namespace underway::command {
 namespace {
@@ -18,8 +20,10 @@ constexpr Code kUnsatisfiableCommitQuorum{278};
 struct Attempt {
   void operator()(Call& call) const {
     const auto check = [change = change, rights = CallerKeepsRights(call),
+                        pass = std::string(PassOf(call.request())),
                         &member = call.member()](const catalog::Catalog& catalog) {
       if (rights) rights(catalog);
+      write::CheckBlocks(catalog, change, pass);
       const catalog::Collection* collection = catalog.Find(change.ns);
       const catalog::Index* index = collection ? collection->FindIndex(change.index) : nullptr;
       if (index == nullptr || index->RefusesDuplicates()) return;

@@ -2,6 +2,7 @@
 
 #include "command/batches.h"
 #include "command/counters.h"
+#include "command/mirroring.h"
 #include "command/service.h"
 #include "command/system_collections.h"
 #include "command/transactions.h"
@@ -19,7 +20,9 @@ constexpr size_t kParsedSizeFactor = 4;
 void Find(Call& call) {
   const Arguments& arguments = call.arguments();
   const std::string ns = call.request().Namespace();
-  std::unique_ptr<query::Stream> results = OpenSystemQuery(call, ns);
+  if (arguments.Has("collectionUUID")) CheckCollectionUuid(call, ns);
+  std::unique_ptr<query::Stream> results =
+      HasIdRange(arguments) ? OpenIdRange(call, ns) : OpenSystemQuery(call, ns);
   if (IsOnView(call, ns)) results = OpenViewQuery(call, call.request());
   if (!results) results = std::make_unique<OpenQuery>(call, call.request(), arguments);
   ReplyWithCursor(call, ns, std::move(results),
@@ -143,7 +146,7 @@ std::vector<Command> ReadCommands() {
        Kind::kRead,
        Need::kRead,
        {"filter", "limit", "sort", "singleBatch", "projection", "batchSize", "skip", "hint", "let",
-        "allowDiskUse", "noCursorTimeout"}},
+        "allowDiskUse", "noCursorTimeout", "min", "max", "collectionUUID"}},
       {"count", Count, Kind::kRead, Need::kRead, {"query", "skip", "limit", "hint"}},
       {"distinct", Distinct, Kind::kRead, Need::kRead, {"key", "query", "hint"}},
   };

@@ -153,8 +153,10 @@ bool ParseCommonField(const Element& field, Request& request) {
     request.starts_transaction = true;
   } else if (name == "apiVersion" || name == "apiStrict" || name == "apiDeprecationErrors") {
     CheckApiField(field, *request.command);
+  } else if (name == "comment") {
+    request.comment = field.value;
   } else {
-    return name == "comment";
+    return false;
   }
   return true;
 }

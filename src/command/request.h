@@ -43,6 +43,7 @@ struct Request {
   Arguments arguments;
   std::vector<bson::View> batch;  // The documents of Command::batch, however they travelled.
 
+  bson::Value comment;
   std::string_view session;  // The UUID of `lsid`, or empty.
   std::optional<int64_t> txn_number;
   bool in_transaction = false;

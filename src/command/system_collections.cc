@@ -31,8 +31,11 @@ std::optional<Documents> SystemDocuments(Call& call, std::string_view ns) {
 
 std::unique_ptr<query::Stream> OpenSystemQuery(Call& call, std::string_view ns) {
   std::optional<Documents> documents = SystemDocuments(call, ns);
-  if (!documents) return nullptr;
-  const Arguments& arguments = call.arguments();
+  return documents ? QueryOver(StreamOf(std::move(*documents)), call.arguments()) : nullptr;
+}
+
+std::unique_ptr<query::Stream> QueryOver(std::unique_ptr<query::Stream> documents,
+                                         const Arguments& arguments) {
   bson::Builder stages;
   const auto add_document = [&](std::string_view stage, std::string_view field) {
     const bson::View spec = arguments.Document(field);
@@ -48,7 +51,7 @@ std::unique_ptr<query::Stream> OpenSystemQuery(Call& call, std::string_view ns) 
   add_count("$skip", "skip");
   add_count("$limit", "limit");
   add_document("$project", "projection");
-  return aggregate::Over(StreamOf(std::move(*documents)), stages.Finish(),
+  return aggregate::Over(std::move(documents), stages.Finish(),
                          {.variables = VariablesOf(arguments)});
 }
 

@@ -55,6 +55,7 @@ std::vector<Command> HandshakeCommands();
 std::vector<Command> IndexCommands();
 std::vector<Command> JobCommands();
 std::vector<Command> LoginCommands();
+std::vector<Command> MirroringCommands();
 std::vector<Command> OperationCommands();
 std::vector<Command> ProfileCommands();
 std::vector<Command> ReadCommands();

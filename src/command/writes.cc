@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "command/counters.h"
+#include "command/mirroring.h"
 #include "command/reads.h"
 #include "command/service.h"
 #include "command/transactions.h"
 #include "command/users.h"
 #include "member/member.h"
 #include "store/store.h"
+#include "write/blocks.h"
 #include "write/transactions.h"
 #include "write/writer.h"
 
@@ -55,7 +57,7 @@ write::Statement ParseDelete(bson::View document) {
 }
 
 bool AsksForJob(const Request& request) {
-  const bson::Value comment = request.body["comment"];
+  const bson::Value comment = request.comment;
   return comment.is(bson::Type::kString) && comment.AsString() == write::kRunAsJob;
 }
 
@@ -118,6 +120,10 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
   }
   if (BypassesValidator(call)) {
     for (write::Statement& statement : statements) statement.bypasses_validator = true;
+  }
+  if (const std::string_view pass = PassOf(request); !pass.empty()) {
+    if (request.in_transaction) Unsupported("a write block's pass in a transaction");
+    for (write::Statement& statement : statements) statement.pass = pass;
   }
   write::Request write{.ns = request.Namespace(),
                        .verb = verb,
@@ -405,6 +411,13 @@ void AwaitMembers(Call& call, Deadline give_up) {
 void ChangeCatalog(Call& call, catalog::Change change, AfterChange next,
                    write::Precondition precondition) {
   call.set_may_have_effect(true);  // The change goes on if the wait is abandoned.
+  auto check = [rights = CallerKeepsRights(call), change,
+                pass = std::string(PassOf(call.request())),
+                precondition = std::move(precondition)](const catalog::Catalog& catalog) {
+    if (rights) rights(catalog);
+    write::CheckBlocks(catalog, change, pass);
+    if (precondition) precondition(catalog);
+  };
   call.member().writer().Change(
       std::move(change),
       call.Await<write::ChangeOutcome>(
@@ -415,11 +428,7 @@ void ChangeCatalog(Call& call, catalog::Change change, AfterChange next,
             if (next) next(call, outcome.applied);
             if (!call.waiting()) AwaitWriteConcern(call);
           }),
-      [rights = CallerKeepsRights(call),
-       precondition = std::move(precondition)](const catalog::Catalog& catalog) {
-        if (rights) rights(catalog);
-        if (precondition) precondition(catalog);
-      });
+      std::move(check));
 }
 
 void AwaitWriteConcern(Call& call) {

@@ -65,6 +65,14 @@ Cursor CollectionView::ScanIds(const KeyRange& range, Direction direction) const
   return ScanData(*snapshot_, IdsPrefix(layout()), range, direction, Access::kCached);
 }
 
+std::vector<std::string> CollectionView::IdSplitPoints(size_t parts) const {
+  if (format().version == 1) return SplitPoints({}, parts);
+  const std::string section(1, static_cast<char>(Section::kData));
+  std::vector<std::string> points = snapshot_->SplitPoints(IdsPrefix(layout()), {section}, parts);
+  for (std::string& point : points) point.erase(0, section.size());
+  return points;
+}
+
 const IndexView* CollectionView::CompleteIndex(catalog::IndexId id) const {
   const auto found = std::ranges::find(schema_->complete, id,
                                        [](const IndexView& index) { return index.definition->id; });

@@ -102,6 +102,8 @@ class CollectionView {
   // Document keys, ascending, that cut `range` into about `parts` pieces of like size on disk.
   // Fewer if there is little data. Its cost grows with `parts`, not with the collection.
   std::vector<std::string> SplitPoints(const KeyRange& range, size_t parts) const;
+  // The same for all documents, as keys of `_id` in either format.
+  std::vector<std::string> IdSplitPoints(size_t parts) const;
 
   const Snapshot& snapshot() const { return *snapshot_; }
 

@@ -152,6 +152,12 @@ size_t BeginLegacyReply(std::string& out, int32_t request_id, int32_t response_t
   return start;
 }
 
+void AddSequence(std::string& out, std::string_view name, std::string_view documents) {
+  out.push_back(kSequenceSection);
+  PutFixed(out, static_cast<uint32_t>(sizeof(uint32_t) + name.size() + 1 + documents.size()));
+  out.append(name).append(1, '\0').append(documents);
+}
+
 void End(std::string& out, size_t start) {
   StoreAt(out.data() + start, static_cast<uint32_t>(out.size() - start));
 }

@@ -57,6 +57,8 @@ std::string_view PeekCommandName(const Header& header, std::string_view bytes);
 size_t BeginMessage(std::string& out, int32_t request_id, int32_t response_to = 0,
                     uint32_t flags = 0);
 size_t BeginLegacyReply(std::string& out, int32_t request_id, int32_t response_to);
+// After the body: a sequence, of documents that lie one after another.
+void AddSequence(std::string& out, std::string_view name, std::string_view documents);
 // Ends the message that starts at `start`.
 void End(std::string& out, size_t start);
 // Replaces the flags of the OP_MSG that `message` begins with.

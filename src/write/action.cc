@@ -46,6 +46,7 @@ Proposal Action::EvaluateMatch(bson::View old, const Rules& rules) const {
 
 Proposal Action::Propose(bson::View old, const filter::MatchDetails& details,
                          const Rules& rules) const {
+  rules.blocks().CheckDocument(old, statement_.pass);
   Proposal proposal{.result = {.matched = 1}};
   std::optional<bson::Document> document;
   if (update_) document = update_->Apply(old, details);
@@ -56,6 +57,7 @@ Proposal Action::Propose(bson::View old, const filter::MatchDetails& details,
   }
   if (document) {
     if (document->bytes() == old.bytes()) return proposal;
+    rules.blocks().CheckDocument(document->view(), statement_.pass);
     if (!statement_.bypasses_validator) rules.validator().Check(old, *document);
     proposal.result.modified = 1;
   }
@@ -71,6 +73,7 @@ Proposal Action::Create(const Rules& rules) const {
   bson::Document document =
       update_ ? update_->Upsert(filter_) : update::ForInsert(statement_.document);
   if (FillsTimestamps()) update::FillEmptyTimestamps(document);
+  rules.blocks().CheckDocument(document.view(), statement_.pass);
   Edit edit = MakeEdit(std::nullopt, std::move(document), rules);
   if (!statement_.bypasses_validator) rules.validator().Check(std::nullopt, edit.document);
   StatementResult result{.matched = update_ ? 0 : 1};

@@ -299,6 +299,7 @@ void Execution::Step() {
     const auto evaluate = [&] {
       if (!rules) draft.basis().snapshot->catalog().RefuseView(request_.ns);
       action = Parse(number);
+      action->CheckBlocks(rules.get(), draft.basis().snapshot->catalog(), request_.ns);
       if (action->statement().multi) AwaitTurn(draft, action->statement());
       if (action->Creates() && !draft.basis().rules) throw MissingCollection{};
       if (action->NeedsPlan()) return;

@@ -8,6 +8,7 @@
 #include "bson/key.h"
 #include "index/spec.h"
 #include "runtime/task.h"
+#include "write/blocks.h"
 #include "write/restore_hold.h"
 
 namespace underway::write {
@@ -93,7 +94,8 @@ class Expiry {
     const store::IndexView* view =
         collection != nullptr ? collection->CompleteIndex(index.id) : nullptr;
     const replica::MajorityClock& clock = replica_.clock();
-    if (view == nullptr || !clock.known()) return {};
+    const Blocks blocks(snapshot->catalog(), definition.ns);
+    if (view == nullptr || !clock.known() || blocks.CoverAll()) return {};
     const int64_t cutoff_ms = clock.ReachedMillis() - *index.spec.expire_after_seconds * 1000;
     store::KeyRange range =
         DatesBefore(cutoff_ms, index::IsDescending(index.spec.key.view().front().value));
@@ -107,7 +109,7 @@ class Expiry {
         break;
       }
       runtime::Yield();
-      if (!collection->Fetch(entry.doc_key(), record)) continue;
+      if (!collection->Fetch(entry.doc_key(), record) || blocks.Cover(record.document())) continue;
       bytes += record.bytes().size();
       bytes += filters.emplace_back(FilterFor(record.document()["_id"], index.spec, cutoff_ms))
                    .bytes()

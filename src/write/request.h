@@ -38,6 +38,7 @@ struct Statement {
   Image image = Image::kNone;
   bson::View projection;  // Of the image. It only tells one request from another.
   bool bypasses_validator = false;
+  std::string_view pass;  // Of a write block.
 };
 
 // As a command's comment, which every driver can send, it sets Request::may_run_as_job.

@@ -27,13 +27,18 @@ void Resumable::Park(const Wait& wait) {
 }
 
 void Resumable::CreateCollection() {
+  const catalog::Change change = catalog::CreateCollection{request_.ns};
   services_.changes.Add(
-      catalog::CreateCollection{request_.ns},
+      change,
       [self = shared_from_this()](const ChangeOutcome& created) {
         if (created.error) return self->Finish(created.error);
         self->services_.quick.Post([self] { self->Resume(); });
       },
-      request_.caller ? request_.caller->authorize : nullptr);
+      [change, caller = request_.caller,
+       pass = std::string(request_.statements.front().pass)](const catalog::Catalog& catalog) {
+        if (caller) caller->authorize(catalog);
+        CheckBlocks(catalog, change, pass);
+      });
 }
 
 }  // namespace underway::write

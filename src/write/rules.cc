@@ -40,9 +40,10 @@ bool Rule::Holds(bson::View document, std::string_view key) const {
   return Contains(keys, key);
 }
 
-Rules::Rules(std::shared_ptr<const catalog::Collection> collection, const catalog::Format* earlier,
-             std::function<bool()> unbounded)
+Rules::Rules(const catalog::Catalog& catalog, std::shared_ptr<const catalog::Collection> collection,
+             const catalog::Format* earlier, std::function<bool()> unbounded)
     : collection_(std::move(collection)),
+      blocks_(catalog, collection_->ns),
       copy_{.format = collection_->format, .max_cluster_bytes = store::kMaxClusterBytes},
       unbounded_(std::move(unbounded)) {
   if (earlier != nullptr) {

@@ -1,4 +1,4 @@
-// What a collection's indexes and validator demand of a document. Immutable.
+// What a collection's indexes, validator and write blocks demand of a document. Immutable.
 #pragma once
 
 #include <functional>
@@ -11,6 +11,7 @@
 #include "expr/field_set.h"
 #include "index/keys.h"
 #include "store/target.h"
+#include "write/blocks.h"
 #include "write/validator.h"
 
 namespace underway::write {
@@ -33,8 +34,8 @@ class Rules {
   // `earlier` is a clustered format that some member may still keep the collection in. `unbounded`
   // tells whether some member may have a copy with no store::Copy::max_cluster_bytes. It is asked
   // only about a longer cluster value, on any thread.
-  Rules(std::shared_ptr<const catalog::Collection> collection, const catalog::Format* earlier,
-        std::function<bool()> unbounded);
+  Rules(const catalog::Catalog& catalog, std::shared_ptr<const catalog::Collection> collection,
+        const catalog::Format* earlier, std::function<bool()> unbounded);
 
   struct Checked {
     // Keys that the old document had are not claims, so a duplicate from before Enforce blocks no
@@ -53,6 +54,7 @@ class Rules {
 
   const catalog::Collection& collection() const { return *collection_; }
   const Validator& validator() const { return validator_; }
+  const Blocks& blocks() const { return blocks_; }
 
  private:
   // The size of a document's longest key in any copy, and whether a change keeps all those keys.
@@ -65,6 +67,7 @@ class Rules {
 
   std::shared_ptr<const catalog::Collection> collection_;
   Validator validator_{*collection_};
+  Blocks blocks_;
   store::Copy copy_;  // Gives document keys as in the desired format.
   std::optional<store::Copy> earlier_;
   std::function<bool()> unbounded_;

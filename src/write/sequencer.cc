@@ -266,8 +266,8 @@ std::shared_ptr<const Rules> Sequencer::RulesOf(const catalog::Catalog& catalog,
                                              : member.last_unbounded_copy);
     });
   };
-  return rules = std::make_shared<const Rules>(collection->second, earlier ? &job->from : nullptr,
-                                               unbounded);
+  return rules = std::make_shared<const Rules>(catalog, collection->second,
+                                               earlier ? &job->from : nullptr, unbounded);
 }
 
 }  // namespace underway::write

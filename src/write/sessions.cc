@@ -4,6 +4,7 @@
 
 #include "base/coding.h"
 #include "base/set_version.h"
+#include "bson/builder.h"
 
 namespace underway::write {
 namespace {
@@ -104,6 +105,20 @@ StatementResult GetResult(Reader& in) {
     result.error = Error{in.Fixed<Code>(), std::string(in.Bytes()), std::string(in.Bytes())};
   }
   return result;
+}
+
+bool IsRecordKey(std::string_view key) {
+  return key.size() == kSessionIdBytes + sizeof(uint32_t) ||
+         key.size() == 2 * kSessionIdBytes + sizeof(uint32_t);
+}
+
+void CheckResults(Reader in) {
+  while (!in.done()) {
+    const StatementResult result = GetResult(in);
+    if (result.image) bson::Validate(result.image->bytes());
+    if (result.error && !result.error->details().empty()) bson::Validate(result.error->details());
+    bson::Validate(bson::Builder().Add("_id", result.upserted_id.value()).FinishBytes());
+  }
 }
 
 struct Record {
@@ -216,6 +231,32 @@ Error UsedNumberError(const Retry& transaction) {
           fmt::format("txnNumber {} was used before. A transaction starts once: await its first "
                       "command before you send another",
                       transaction.txn_number)};
+}
+
+std::string_view ExportedPart(std::string_view key, std::string_view record) {
+  if (!IsRecordKey(key)) return {};
+  Reader in(record);
+  GetHeader(in);
+  size_t size = 0;
+  while (!in.done()) {
+    const StatementResult result = GetResult(in);
+    if (result.error && result.error->code() == Code::kUserWritesBlocked) break;
+    size = record.size() - in.rest().size();
+  }
+  return record.substr(0, size);
+}
+
+void StageImported(Draft& draft, const std::string& key, std::string_view record) {
+  if (!IsRecordKey(key)) Fail(Code::kBadValue, "that is not the key of a write's result");
+  Reader in(record);
+  Header header = GetHeader(in);
+  CheckResults(in);
+  if (const auto own = draft.GetSession(key)) {
+    Reader own_in(*own);
+    if (GetHeader(own_in).txn_number >= header.txn_number) return;
+  }
+  header.written_after = draft.basis().snapshot->position();
+  draft.StageSession(key, Encode(header).append(in.rest()));
 }
 
 std::string MakeRecord(Position position, std::string_view body) {

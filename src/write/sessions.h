@@ -45,6 +45,12 @@ std::optional<Retry> SentAsDroppedUser(Draft& draft, const Request& request);
 void RememberBeginning(Draft& draft, const Retry& transaction);
 Error UsedNumberError(const Retry& transaction);
 
+// What another set needs of a record to answer a retry after a move, or nothing. It ends before a
+// statement that a write block refused, which must run there.
+std::string_view ExportedPart(std::string_view key, std::string_view record);
+// Stages such a part, unless the session has come as far here. Throws if it is malformed.
+void StageImported(Draft& draft, const std::string& key, std::string_view record);
+
 // For other records that are stored with these. One expires with the sessions' records that were
 // written at `position`.
 inline constexpr Position kNeverExpires = kMaxPosition;

@@ -140,11 +140,16 @@ StatementResult Transaction::Run(std::string_view ns, const Action& action, Oper
   for (;;) {
     const store::CollectionView* collection = Find(ns, action.Creates());
     if (collection == nullptr) {
+      action.CheckBlocks(nullptr, snapshot_->catalog(), ns);
       movable_ = false;
       return {};
     }
     const catalog::CollectionId id = collection->definition().id;
-    const auto rules = services_.sequencer.RulesFor(branch().view()->catalog(), ns);
+    // Rules are cached by the definition, so they must have the write blocks that go with that.
+    const bool is_newer = id < kFirstUnusedId && newer_.contains(id);
+    const auto rules = services_.sequencer.RulesFor(
+        (is_newer ? newer_.at(id).get() : collection)->snapshot().catalog(), ns);
+    action.CheckBlocks(rules.get(), snapshot_->catalog(), ns);
     Effects effects = Evaluate(ns, action, *rules, operation);
     if (!doomed()) {
       for (const auto& [id_key, versions] : effects.documents) lock(DocumentSlot(id, id_key));
@@ -345,6 +350,9 @@ size_t Transaction::StageIn(Draft& draft, const Documents& documents,
       if (!Same(draft.Get(id_key), before) || WrittenSince(id, id_key) != 0) {
         Fail(Code::kWriteConflict,
              "another write has changed a document since the transaction began");
+      }
+      for (const Version version : {before, after}) {
+        draft.basis().rules->blocks().CheckDocument(version, /*pass=*/"");
       }
       if (Same(before, after)) {
         unchanged.push_back(DocumentSlot(id, id_key));

@@ -4,7 +4,6 @@
 #include "update/timestamps.h"
 #include "write/execution.h"
 #include "write/expiry.h"
-#include "write/restore_hold.h"
 #include "write/services.h"
 #include "write/sessions.h"
 
@@ -46,14 +45,15 @@ void ExpireSessions(Services& services, SessionClock& clock) {
   }
 }
 
-void LogExpiryResume(Services& services, Term term, Clock::time_point since, const Done& done) {
-  const auto retry = [&services, term, since, done] {
-    LogExpiryResume(services, term, since, done);
+void LogStaged(Services& services, Term term, Clock::time_point since, const Writer::Stage& stage,
+               const Done& done) {
+  const auto retry = [&services, term, since, stage, done] {
+    LogStaged(services, term, since, stage, done);
   };
   Sequenced sequenced;
   try {
     Draft draft(services.sequencer, term, "");
-    StageExpiryResume(draft);
+    stage(draft);
     sequenced = draft.Submit();
     if (sequenced.verdict != Verdict::kAccepted) throw HeldBack();
   } catch (const Wait& wait) {
@@ -129,9 +129,9 @@ void Writer::Change(catalog::Change change, std::function<void(ChangeOutcome)> d
   services_->changes.Add(std::move(change), std::move(done), std::move(precondition));
 }
 
-void Writer::ResumeExpiry(Done done) {
-  services_->quick.Post([this, done = std::move(done)] {
-    LogExpiryResume(*services_, services_->replica.WritableTerm(), Clock::now(), done);
+void Writer::LogRecords(Stage stage, Done done) {
+  services_->disk.Post([this, stage = std::move(stage), done = std::move(done)] {
+    LogStaged(*services_, services_->replica.WritableTerm(), Clock::now(), stage, done);
   });
 }
 

@@ -26,6 +26,7 @@ class Replica;
 namespace underway::write {
 
 struct Services;
+class Draft;
 class Execution;
 class Pinner;
 class Transactions;
@@ -74,8 +75,9 @@ class Writer {
   void Change(catalog::Change change, std::function<void(ChangeOutcome)> done,
               Precondition precondition = nullptr);
 
-  // Ends the hold on a restored set's TTL indexes. See restore_hold.h.
-  void ResumeExpiry(Done done);
+  // Logs the session records that `stage` stages. It may be called several times.
+  using Stage = std::function<void(Draft&)>;
+  void LogRecords(Stage stage, Done done);
 
   // Logs effect::Pin.
   void Pin(std::function<void(ChangeOutcome)> done);

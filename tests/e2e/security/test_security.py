@@ -23,6 +23,7 @@ OPEN_COMMANDS = {
 }
 # In the order of the least role that may run them.
 BY_ROLE = [
+    ("read", {"splitIds": "c", "parts": 2}),
     ("read", {"find": "c"}),
     ("read", {"aggregate": "c", "pipeline": [], "cursor": {}}),
     ("read", {"explain": {"count": "c"}}),
@@ -61,6 +62,8 @@ WHOLE_SET_COMMANDS = {
     *("replSetInitiate", "replSetReconfig", "replSetStepDown", "setDefaultFormat", "currentOp"),
     *("openCheckpoint", "readCheckpoint", "closeCheckpoint", "killAllSessions"),
     "resumeExpiry",
+    *("setWriteBlock", "liftWriteBlock", "listWriteBlocks"),
+    *("exportWriteResults", "importWriteResults"),
     "_mergeAuthzCollections",
 }
 # They show no documents, or only what the user owns or may read.
