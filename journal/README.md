@@ -11,6 +11,7 @@ The lists below say what each design note decided.
 - [What a log entry carries](design/log-contents.md): An entry holds the whole new document and its old key fields, so apply reads nothing. Only large documents are logged as patches.
 - [Cluster times that follow the clock](design/cluster-time.md): Each entry carries its own time, which is one that a majority of clocks have reached. An idle set logs a tick each second.
 - [Change streams from the log](design/change-streams.md): the leader describes each write, and streams share the work of filtering.
+- [An archive](design/archive.md): immutable bases and slices, joined by history id, and a mark on stamps that may be too early.
 - [Catching up by copy: the decisions](design/catch-up.md): The receiver asks for each piece of a copy and spools new entries meanwhile, and that spool becomes its log.
 - [Health means progress](design/health.md): A member is healthy if it keeps pace with the majority, and not merely if it sends heartbeats.
 - [Handing over without an error](design/handover.md): A leader tells drivers first, and goes on taking writes until they stop.

@@ -2,20 +2,22 @@
 //
 // A backup is a directory: the files of one checkpoint in store/, and a manifest of their sizes and
 // checksums. The manifest is written last, so a backup without one is known to be unfinished.
-#include <sys/stat.h>
-
 #include <CLI/CLI.hpp>
 #include <filesystem>
 #include <fstream>
 #include <thread>
 
+#include "archive/remote_checkpoint.h"
 #include "bson/record.h"
+#include "cli/archive.h"
 #include "cli/commands.h"
 #include "cli/key_option.h"
 #include "cli/options.h"
 #include "cli/terminal.h"
 #include "log/disk.h"
-#include "member/member.h"
+#include "member/directory_lock.h"
+#include "member/restore.h"
+#include "replica/copy/manifest.h"
 #include "replica/directory.h"
 #include "replica/log_tail.h"
 #include "replica/restored_store.h"
@@ -25,51 +27,23 @@ namespace underway::cli {
 namespace {
 
 namespace fs = std::filesystem;
+using archive::DespiteOverload;
+using archive::SavedFile;
 using client::Client;
 using client::Command;
 using Members = std::vector<std::string>;
 
 // Since 2, a backup may hold the end of a log. One without it is still written as 1.
 constexpr int32_t kVersion = 2;
-constexpr size_t kBlockBytes = 1 << 20;
-constexpr std::chrono::seconds kOverloadPatience{90};  // A member keeps an idle checkpoint longer.
-constexpr std::chrono::milliseconds kOverloadPause{100};
-
-struct SavedFile {
-  std::string name;
-  uint64_t bytes = 0;
-  uint64_t checksum = 0;
-
-  bool operator==(const SavedFile&) const = default;
-};
 
 struct Contents {
   Position position = 0;
   std::vector<SavedFile> files;
 };
 
-void Fields(SavedFile& file, auto&& field) {
-  field("name", file.name);
-  field("bytes", file.bytes);
-  field("checksum", file.checksum);
-}
-
 void Fields(Contents& contents, auto&& field) {
   field("position", contents.position);
   field("files", contents.files);
-}
-
-SavedFile Measure(const fs::path& store, const std::string& name) {
-  std::ifstream in(store / name, std::ios::binary);
-  if (!in) FailErrno("read " + (store / name).string());
-  SavedFile file{name};
-  std::string block(kBlockBytes, '\0');
-  while (const size_t size = in.read(block.data(), std::ssize(block)).gcount()) {
-    file.checksum = Checksum({block.data(), size}, file.checksum);
-    file.bytes += size;
-  }
-  if (in.bad()) FailErrno("read " + (store / name).string());
-  return file;
 }
 
 // Releases before 0.5 do not say.
@@ -96,19 +70,6 @@ std::string_view FlawOf(bson::View opened, int64_t pin, bool last) {
 bool IsTheMembersFault(const Error& error) {
   return client::MayRetry(error) || error.code() == Code::kOperationFailed ||
          error.code() == Code::kNoSuchKey || error.code() == Code::kConflictingOperationInProgress;
-}
-
-// A refusal for overload has changed nothing, and another member would have to begin again.
-bson::Document DespiteOverload(const std::function<bson::Document()>& ask) {
-  for (const Deadline until = Clock::now() + kOverloadPatience;;) {
-    try {
-      return ask();
-    } catch (const Error& error) {
-      const bool overload = std::string_view(error.what()).starts_with(OverloadError("").what());
-      if (!overload || Clock::now() > until) throw;
-    }
-    std::this_thread::sleep_for(kOverloadPause);
-  }
 }
 
 struct Backup : SetOptions {
@@ -145,9 +106,9 @@ struct Backup : SetOptions {
         origin = OriginOf(client);  // First: a force may follow, and lose what is in the backup.
         const bson::Document opened = DespiteOverload(
             [&] { return key.Run(client, from, Command("openCheckpoint", 1).Finish()); });
+        archive::RemoteCheckpoint checkpoint(client, from, opened);
         const std::string_view flaw = chosen ? "" : FlawOf(opened, pin, last);
-        if (flaw.empty()) return Save(client, opened, chosen);
-        Close(client, opened["id"]);
+        if (flaw.empty()) return Save(client, checkpoint, opened, chosen);
         Fail(Code::kOperationFailed, "{} {}: try again", from, flaw);
       } catch (const Error& error) {
         if (last || !IsTheMembersFault(error)) throw;
@@ -156,26 +117,29 @@ struct Backup : SetOptions {
     }
   }
 
-  bool Save(Client& client, bson::View opened, bool chosen) {
+  bool Save(Client& client, archive::RemoteCheckpoint& checkpoint, bson::View opened, bool chosen) {
     Contents contents = bson::record::GetFields<Contents>(opened);
     const bool has_tail = HasLogTail(contents);
     // One that was not chosen has passed the leader's pin.
     const bool unconfirmed = has_tail || (chosen && IsTruthy(opened["unconfirmed"]));
     // It may hold writes that its set lacks if it is unconfirmed, or if a force came between.
     const bool of_origin = !unconfirmed && OriginOf(client) == origin;
-    umask(S_IRWXG | S_IRWXO);  // It holds every database, and the users' credentials.
+    member::KeepFilesPrivate();  // It holds every database, and the users' credentials.
     fs::create_directories(directory);
     replica::MakeDirectory(directory / "store");
 
-    total_bytes = done_bytes = 0;
-    for (const SavedFile& file : contents.files) total_bytes += file.bytes;
+    const uint64_t total_bytes = checkpoint.bytes();
+    double done_bytes = 0;
     ProgressDisplay display;
     for (size_t number = 0; number < contents.files.size(); ++number) {
-      SavedFile& file = contents.files[number];
-      Fetch(client, opened["id"], number, file, display);
-      Check(client, opened["id"], number, file);
-      file = Measure(directory / "store", file.name);
+      checkpoint.Fetch(
+          number, directory / "store" / contents.files[number].name, [&](std::string_view block) {
+            done_bytes += static_cast<double>(block.size());
+            display.Show(
+                {{{from, Bar(100 * done_bytes / static_cast<double>(total_bytes))}, "copy"}});
+          });
     }
+    contents.files = checkpoint.files();
     store::CheckCheckpoint(directory / "store");
     if (!origin.empty()) {
       const uint64_t seconds = client.clock().time() >> kSecondsShift;
@@ -185,7 +149,6 @@ struct Backup : SetOptions {
     log::Disk::Real().Replace(directory / "manifest",
                               bson::EncodeRecord(contents, has_tail ? kVersion : 1).bytes());
     log::Disk::Real().SyncDirectory(fs::absolute(directory) / "..");
-    Close(client, opened["id"]);
     Print(
         Command("ok", true)
             .Add("from", from)
@@ -269,79 +232,29 @@ struct Backup : SetOptions {
     return current;
   }
 
-  // A member drops an idle checkpoint by itself.
-  void Close(Client& client, bson::Value id) const {
-    try {
-      Ask(client, Command("closeCheckpoint", id));
-    } catch (const Error& error) {
-      if (!client::MayRetry(error)) throw;
-    }
-  }
-
-  void Check(Client& client, bson::Value id, size_t number, const SavedFile& file) const {
-    try {
-      store::CheckFile(directory / "store" / file.name);
-    } catch (const Error& error) {
-      if (error.code() != Code::kDataCorruptionDetected) throw;
-      bson::Builder request = Command("closeCheckpoint", id);
-      request.Add("damagedFile", uint64_t{number});
-      std::string told = "It checks its own file, and repairs itself if it can";
-      try {
-        Ask(client, std::move(request));
-      } catch (const Error& refusal) {
-        told = fmt::format("It has not checked its own file ({})", refusal.what());
-      }
-      Fail(Code::kDataCorruptionDetected,
-           "the copy from {} is damaged: {}. {}. Delete this backup and begin again", from,
-           error.what(), told);
-    }
-  }
-
-  void Fetch(Client& client, bson::Value id, size_t number, const SavedFile& file,
-             ProgressDisplay& display) {
-    replica::CheckFileName(file.name);
-    const fs::path path = directory / "store" / file.name;
-    replica::MakeDirectory(path.parent_path());
-    const auto out = log::Disk::Real().Open(path);
-    for (uint64_t offset = 0; offset < file.bytes;) {
-      bson::Builder request = Command("readCheckpoint", id);
-      request.Add("file", uint64_t{number}).Add("offset", offset);
-      const bson::Document chunk = Ask(client, std::move(request));
-      const std::string_view data = ToBinary(Field(chunk, "data"));
-      if (data.empty() ||
-          Checksum(data) != static_cast<uint64_t>(ToInteger(Field(chunk, "checksum")))) {
-        Fail(Code::kDataCorruptionDetected, "{} arrived damaged from {}", file.name, from);
-      }
-      out->Write(offset, data);
-      offset += data.size();
-      done_bytes += data.size();
-      const double percent =
-          100.0 * static_cast<double>(done_bytes) / static_cast<double>(total_bytes);
-      display.Show({{{from, Bar(percent)}, "copy"}});
-    }
-    out->Sync();
-    log::Disk::Real().SyncDirectory(path.parent_path());
-  }
-
   fs::path directory;
   std::string from;
   std::string origin;
   KeyOption key;
-  uint64_t total_bytes = 0;
-  uint64_t done_bytes = 0;
 };
 
 struct Restore : CommonOptions {
   void AddTo(CLI::App& command) {
-    command.add_option("backup", backup, "What `underway backup` made")->required();
+    command.add_option("backup", backup, "What `underway backup` or `underway archive` made")
+        ->required();
     command.add_option("--dir", directory, "A new member's directory; missing or empty")
         ->required();
+    command.add_option("--at", time, "For an archive: the time, such as 2027-01-08T13:05:00.250Z");
     AddJson(command);
   }
 
   bool Run() const {
-    if (!fs::exists(backup / replica::kLeftOutName)) Verify();
-    member::Restore(backup / "store", directory);
+    if (time) {
+      RestoreArchive(backup, *time, directory);
+    } else {
+      if (!fs::exists(backup / replica::kLeftOutName)) Verify();
+      member::RestoreBackup(backup / "store", directory);
+    }
     return PrintDone(
         fmt::format("Restored into {}. Serve it to found a new set. Its TTL indexes and unfinished "
                     "statements stay held until you resume them.",
@@ -352,14 +265,15 @@ struct Restore : CommonOptions {
     std::ifstream in(backup / "manifest", std::ios::binary);
     if (!in && errno != ENOENT) FailErrno("read " + backup.string());
     if (!in) {
-      Fail(Code::kInvalidOptions, "{} has no manifest: it is not a finished backup",
+      Fail(Code::kInvalidOptions,
+           "{} has no manifest: it is not a finished backup. An archive needs --at",
            backup.string());
     }
     const auto contents = bson::DecodeRecord<Contents>(
         std::string(std::istreambuf_iterator(in), {}), kVersion, "the backup");
     for (const SavedFile& file : contents.files) {
       replica::CheckFileName(file.name);
-      if (Measure(backup / "store", file.name) != file) {
+      if (!archive::Matches(backup / "store" / file.name, file)) {
         Fail(Code::kDataCorruptionDetected, "the backup's {} is damaged", file.name);
       }
     }
@@ -372,6 +286,7 @@ struct Restore : CommonOptions {
   }
 
   fs::path backup;
+  std::optional<std::string> time;
   fs::path directory;
 };
 
@@ -379,7 +294,8 @@ struct Restore : CommonOptions {
 
 void AddBackup(CLI::App& app) {
   Add<Backup>(app, "backup", "Save one consistent snapshot of a live set");
-  Add<Restore>(app, "restore", "Check a backup and make it the directory of a new set's member");
+  Add<Restore>(app, "restore",
+               "Make the directory of a new set's member from a backup or an archive");
 }
 
 }  // namespace underway::cli

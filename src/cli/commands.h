@@ -24,5 +24,6 @@ void AddUser(CLI::App& app);
 void AddFleet(CLI::App& app);
 void AddDashboard(CLI::App& app);
 void AddBackup(CLI::App& app);
+void AddArchive(CLI::App& app);
 
 }  // namespace underway::cli

@@ -89,6 +89,11 @@ std::string HoldText(std::span<const std::string> collections) {
       collections.size() > kNamed ? " and others" : "");
 }
 
+std::string ArchiveText(std::optional<int64_t> age_seconds) {
+  if (!age_seconds) return "";
+  return fmt::format("\nThe archive is {} behind.\n", Duration(static_cast<double>(*age_seconds)));
+}
+
 struct Status : SetOptions {
   bool Run() const {
     Client client(Uri());
@@ -117,6 +122,7 @@ SetStatus SetStatus::Of(Client& client) {
     if (member.server.role != client::Role::kLeader) continue;
     status.leader = member.server.address;
     status.expiry_held = member.expiry_held;
+    status.archive_age_seconds = member.archive_age_seconds;
   }
   bson::Document leaders_view;
   for (Member& member : status.members) {
@@ -155,6 +161,7 @@ bson::Document SetStatus::ToDocument() const {
   leader.empty() ? out.Add("leader", bson::Value::Null()) : out.Add("leader", leader);
   AddStrings(out, "waitingFor", waiting_for);
   AddStrings(out, "expiryHeld", expiry_held);
+  if (archive_age_seconds) out.Add("archiveAgeSeconds", *archive_age_seconds);
   out.OpenArray("members");
   for (const Member& member : members) {
     out.PushOpen().Add("address", member.server.address).Add("role", RoleName(member.server.role));
@@ -179,7 +186,7 @@ std::string SetStatus::Text() const {
   }
   const std::string running = JobsText(jobs, false);
   return Printable(title) + "\n" + Table(rows) + HoldText(expiry_held) +
-         (running.empty() ? "" : "\n" + running);
+         ArchiveText(archive_age_seconds) + (running.empty() ? "" : "\n" + running);
 }
 
 std::string JobTitle(bson::View job) {

@@ -14,8 +14,8 @@ struct SetStatus {
   // One member leads and commits, and all serve.
   bool Healthy() const;
   std::string_view Health() const;
-  // {ok, set, term, leader, waitingFor, expiryHeld, members: [{address, role, entriesBehind,
-  // secondsBehind, columnsPercent, note}], jobs}
+  // {ok, set, term, leader, waitingFor, expiryHeld, archiveAgeSeconds, members: [{address, role,
+  // entriesBehind, secondsBehind, columnsPercent, note}], jobs}
   bson::Document ToDocument() const;
   std::string Text() const;
 
@@ -32,7 +32,8 @@ struct SetStatus {
   std::string leader;
   int64_t term = 0;
   std::vector<std::string> waiting_for;
-  std::vector<std::string> expiry_held;  // As the leader says.
+  std::vector<std::string> expiry_held;        // As the leader says.
+  std::optional<int64_t> archive_age_seconds;  // Likewise.
   std::vector<Member> members;
   client::SetJobs jobs;
 };

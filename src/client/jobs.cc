@@ -154,6 +154,7 @@ SetJobs ListJobs(Client& client, bool with_finished) {
         member.jobs.emplace_back(bson::ToDocument(job));
       }
       member.expiry_held = StringsIn(reply, "expiryHeld");
+      member.archive_age_seconds = bson::Optional(reply, "archiveAgeSeconds", bson::ToInteger);
     } catch (const Error& error) {
       if (!MayRetry(error)) throw;
       member.error = error.what();

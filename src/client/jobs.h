@@ -22,6 +22,7 @@ struct MemberJobs {
   std::string error;  // Why there is no answer.
   std::vector<bson::Document> jobs;
   std::vector<std::string> expiry_held;  // The collections whose TTL indexes a restore has held.
+  std::optional<int64_t> archive_age_seconds;
 };
 using SetJobs = std::vector<MemberJobs>;
 

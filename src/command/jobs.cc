@@ -4,6 +4,7 @@
 #include "command/writes.h"
 #include "member/member.h"
 #include "store/snapshot.h"
+#include "write/archive_mark.h"
 #include "write/restore_hold.h"
 #include "write/statement_record.h"
 #include "write/writer.h"
@@ -66,6 +67,10 @@ void ListJobs(Call& call) {
     if (call.Allows(auth::Level::kMonitor, DatabaseOf(ns))) call.reply().Push(ns);
   }
   call.reply().Close();
+  const int64_t now_ms = call.member().replica().clock().NowMillis();
+  if (const auto age = write::ArchiveAge(*call.member().store().Current(), now_ms)) {
+    call.reply().Add("archiveAgeSeconds", *age);
+  }
 }
 
 catalog::Change ParseAction(const Arguments& arguments, catalog::JobId id) {

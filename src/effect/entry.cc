@@ -19,6 +19,7 @@ enum class Body : uint8_t {
 };
 
 constexpr uint8_t kStamped = 0x80;       // In the version. The stamp then ends the entry.
+constexpr uint8_t kLateStamp = 0x40;     // Also in the version.
 constexpr uint8_t kHasOldFields = 0x80;  // In a write's kind.
 constexpr uint8_t kHasPatch = 0x40;      // Likewise.
 constexpr uint8_t kHasDetails = 0x20;    // Likewise.
@@ -237,8 +238,10 @@ std::string Encode(const Entry& entry) {
   return out;
 }
 
-void AddStamp(std::string& payload, Stamp stamp) {
-  payload[0] = static_cast<char>(payload[0] | kStamped);
+bool HasLateStamp(std::string_view payload) { return (payload[0] & kLateStamp) != 0; }
+
+void AddStamp(std::string& payload, Stamp stamp, bool late) {
+  payload[0] = static_cast<char>(payload[0] | kStamped | (late ? kLateStamp : 0));
   PutFixed(payload, stamp);
 }
 
@@ -250,7 +253,7 @@ std::optional<Stamp> StampOf(std::string_view payload) {
 Entry Decode(std::string_view payload, Superseded superseded) {
   if (StampOf(payload)) payload.remove_suffix(sizeof(Stamp));
   Reader in(payload);
-  const uint8_t version = in.Fixed<uint8_t>() & ~kStamped;
+  const uint8_t version = in.Fixed<uint8_t>() & ~(kStamped | kLateStamp);
   if (version > kVersion) {
     Fail(Code::kUnsupportedFormat, "a log entry has version {}, from a newer release", version);
   }

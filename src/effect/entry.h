@@ -126,7 +126,9 @@ struct Entry {
 std::string Encode(const Entry& entry);
 
 // The sequencer stamps an encoded entry as it logs it. Before set version 7, entries have no stamp.
-void AddStamp(std::string& payload, Stamp stamp);
+// A stamp is late if the leader could not confirm the time: its entry may be from any time after.
+void AddStamp(std::string& payload, Stamp stamp, bool late = false);
+bool HasLateStamp(std::string_view payload);
 std::optional<Stamp> StampOf(std::string_view payload);
 
 enum class Superseded { kSkipped, kKept };

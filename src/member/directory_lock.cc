@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -50,6 +51,8 @@ void CheckUnstamped(const fs::path& directory) {
 }
 
 }  // namespace
+
+void KeepFilesPrivate() { umask(S_IRWXG | S_IRWXO); }
 
 std::string ReadSmallFile(const fs::path& path, size_t limit_bytes) {
   std::ifstream file(path, std::ios::binary);

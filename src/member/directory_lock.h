@@ -34,4 +34,7 @@ class DirectoryLock {
 // The whole of a small file. Throws if it cannot be read or is past `limit_bytes`.
 std::string ReadSmallFile(const std::filesystem::path& path, size_t limit_bytes);
 
+// Makes what this process creates from now on readable by its user alone.
+void KeepFilesPrivate();
+
 }  // namespace underway::member

@@ -1,7 +1,5 @@
 #include "member/member.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <future>
 #include <mutex>
@@ -9,7 +7,6 @@
 #include "base/logging.h"
 #include "base/pool.h"
 #include "job/engine.h"
-#include "log/disk.h"
 #include "member/directory_lock.h"
 #include "member/faults.h"
 #include "member/key.h"
@@ -17,13 +14,10 @@
 #include "member/store_machine.h"
 #include "query/temporary_file.h"
 #include "raft/config.h"
-#include "replica/base_id.h"
 #include "replica/directory.h"
-#include "replica/log_tail.h"
 #include "replica/recovery.h"
 #include "tls/address.h"
 #include "tls/config.h"
-#include "write/restore_hold.h"
 #include "write/writer.h"
 
 namespace underway::member {
@@ -32,7 +26,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kNameLimitBytes = 255;
-constexpr size_t kOriginLimitBytes = 1 << 10;
 constexpr int kHistoryHours = 24;
 constexpr uint64_t kOpeningBytes = 4 << 20;
 
@@ -111,30 +104,6 @@ std::unique_ptr<store::Store> TakeOver(const DirectoryLock& directory_lock, cons
   directory_lock.Stamp(options.set_name, options.self);
   return OpenStore(options, repair);
 }
-
-// Applies the end of the backup's log, if it has one, to the copy in `incoming`, and holds it.
-void PrepareRestoredCopy(const fs::path& incoming, const fs::path& tail) {
-  const fs::path copy = incoming / "store";
-  const fs::path scratch = incoming / "scratch";
-  {
-    store::Store store({.directory = scratch});
-    apply::Applier applier(store, 0);
-    StoreMachine machine(store, applier, [](const auto& install) { install(); });
-    machine.Install(copy);
-    replica::ApplyLogTail(tail, machine);
-    write::HoldRestoredStore(store);
-    machine.Checkpoint(copy);
-  }
-  fs::remove_all(scratch);
-  // A checkpoint is made to be read at once, so not all of it is synced.
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(incoming)) {
-    entry.is_directory() ? log::Disk::Real().SyncDirectory(entry)
-                         : log::Disk::Real().Open(entry)->Sync();
-  }
-  log::Disk::Real().SyncDirectory(incoming);
-}
-
-void KeepFilesPrivate() { umask(S_IRWXG | S_IRWXO); }
 
 }  // namespace
 
@@ -249,42 +218,6 @@ std::vector<bson::Document> Member::ListJobs(bool all) {
   if (!replica().CanRead()) return listed;
   std::ranges::move(write::ListStatementJobs(*store().Current(), all), std::back_inserter(listed));
   return listed;
-}
-
-// The copy is left as a download that was about to be installed, which the first start finishes.
-void Restore(const fs::path& backup, const fs::path& directory) {
-  for (const fs::directory_entry& entry : fs::directory_iterator(backup)) {
-    store::CheckFile(entry.path());
-  }
-  store::CheckCheckpoint(backup);
-  KeepFilesPrivate();
-  const DirectoryLock directory_lock(directory);
-  const replica::Directory paths(directory_lock.directory());
-  for (const fs::directory_entry& entry : fs::directory_iterator(paths.root)) {
-    const bool may_be_mount = entry.path() == paths.log || entry.path() == paths.store;
-    if (entry.path().filename() == "lost+found" || (may_be_mount && replica::IsBlank(entry.path())))
-      continue;
-    Fail(Code::kInvalidOptions, "{} is not empty", directory.string());
-  }
-  const fs::path tail = backup / replica::kLogTailName;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(backup)) {
-    if (!entry.is_regular_file() || entry.path().parent_path() == tail) continue;
-    const fs::path copy = paths.incoming / "store" / entry.path().lexically_relative(backup);
-    replica::MakeDirectory(copy.parent_path());
-    fs::copy_file(entry.path(), copy);
-    fs::permissions(copy, fs::perms::owner_read | fs::perms::owner_write);
-    log::Disk::Real().Open(copy)->Sync();
-    log::Disk::Real().SyncDirectory(copy.parent_path());
-  }
-  PrepareRestoredCopy(paths.incoming, tail);
-  replica::MoveDurably(paths.incoming, paths.install);
-  replica::LeaveBackupId(backup, paths);
-  if (const fs::path origin = backup.parent_path() / replica::kOriginName; fs::exists(origin)) {
-    log::Disk::Real().Replace(paths.root / replica::kOriginName,
-                              ReadSmallFile(origin, kOriginLimitBytes));
-  }
-  // Until this stamp, a member refuses the directory, so half a restore is never served.
-  directory_lock.Stamp("", "");
 }
 
 }  // namespace underway::member

@@ -89,10 +89,4 @@ class Member {
   std::unique_ptr<Impl> impl_;
 };
 
-// Makes `directory`, which must be missing or empty, hold the store in `backup`: the files of
-// Replica::OpenCheckpoint under their names. Members started on such directories found a new set.
-// It first reads every block, and throws if one is damaged. It also takes the origin that lies
-// beside `backup`.
-void Restore(const std::filesystem::path& backup, const std::filesystem::path& directory);
-
 }  // namespace underway::member

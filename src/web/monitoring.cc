@@ -9,6 +9,7 @@
 #include "base/metrics.h"
 #include "bson/fields.h"
 #include "store/store.h"
+#include "write/archive_mark.h"
 
 namespace underway::web {
 namespace {
@@ -93,6 +94,11 @@ Server::Handler Monitoring(member::Member& member, const member::Users* users) {
     if (users != nullptr && !MayMonitor(*users, request)) return Unauthorized();
     std::string text = metrics::RenderAll();
     AddStore(text, member.store().statistics());
+    const int64_t now_ms = member.replica().clock().NowMillis();
+    if (const auto age = write::ArchiveAge(*member.store().Current(), now_ms)) {
+      AddHeader(text, "archive_age_seconds", "Since the latest time that the archive can restore.");
+      text += fmt::format("underway_archive_age_seconds {}\n", *age);
+    }
     AddJobs(text, member.ListJobs(false));
     return {200, std::move(text), "text/plain; version=0.0.4; charset=utf-8"};
   };

@@ -5,6 +5,7 @@
 #include "base/coding.h"
 #include "store/batch.h"
 #include "store/step.h"
+#include "write/archive_mark.h"
 #include "write/sessions.h"
 #include "write/statement_record.h"
 
@@ -25,6 +26,7 @@ void HoldRestoredStore(store::Store& store) {
       if (std::ranges::any_of(collection->indexes, Expires)) PutFixed(ids, collection->id);
     }
     if (!ids.empty()) step.batch().SetSessionRecord(kKey, MakeRecord(kNeverExpires, ids));
+    step.batch().SetSessionRecord(kArchiveMarkKey, "");  // The new set has no archive yet.
     for (StatementProgress& progress : ListStatements(step.before())) {
       if (progress.finished_ms) continue;
       progress.paused = progress.restored = true;

@@ -193,10 +193,14 @@ Position Sequencer::Propose(std::string payload) {
          replica::kMaxPayloadBytes >> 20);
   }
   if (stamps_) {
-    if (const replica::MajorityClock& clock = replica_.clock(); clock.known()) {
-      stamp_ = stamp_.Next(tail_ != 0 ? tail_ : replica_.applied(), clock.ReachedMillis());
-    }
-    effect::AddStamp(payload, stamp_);
+    const replica::MajorityClock& clock = replica_.clock();
+    const auto now = replica::LocalTime::Now();
+    const bool known = clock.known();
+    if (known)
+      stamp_ = stamp_.Next(tail_ != 0 ? tail_ : replica_.applied(), clock.ReachedMillis(now));
+    const bool held_back =
+        clock.NowMillis(now) > stamp_.wall_ms + replica::MajorityClock::kToleranceMs;
+    effect::AddStamp(payload, stamp_, /*late=*/!known || held_back);
   }
   const auto position = replica_.Propose(term_, std::move(payload));
   if (!position) throw Wait{0, "leadership is being handed over"};

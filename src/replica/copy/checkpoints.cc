@@ -40,6 +40,16 @@ void CheckNotInstalling(const raft::Status& status) {
   if (status.installing) Fail(Code::kNotPrimaryOrSecondary, "it is itself copying a store");
 }
 
+// No file of a checkpoint ever changes, so its inode and the time of its last write name its bytes.
+Manifest::File Describe(const fs::path& file, const fs::path& checkpoint, const MemberId& self) {
+  struct stat found{};
+  if (stat(file.c_str(), &found) != 0) FailErrno("read " + file.string());
+  const std::string name = file.lexically_relative(checkpoint);
+  return {name, static_cast<uint64_t>(found.st_size),
+          Checksum(fmt::format("{} {} {} {} {} {}", self, name, found.st_ino, found.st_size,
+                               found.st_mtim.tv_sec, found.st_mtim.tv_nsec))};
+}
+
 bool Serves(const MemberStatus& member) {
   return member.state == State::kSecondary || member.state == State::kPrimary;
 }
@@ -116,7 +126,7 @@ Checkpoints::Opened Checkpoints::Open(const MemberId& receiver, bool with_log_ta
     }
     for (const fs::directory_entry& entry : fs::recursive_directory_iterator(path)) {
       if (entry.is_regular_file()) {
-        manifest.files.push_back({entry.path().lexically_relative(path), entry.file_size()});
+        manifest.files.push_back(Describe(entry.path(), path, resources_.options.self));
       }
     }
     if (!receiver.empty()) {

@@ -15,6 +15,8 @@ struct Manifest {
   struct File {
     std::string name;  // A relative path.
     uint64_t bytes = 0;
+    // The same in each checkpoint that links this very file. Members do not send it.
+    uint64_t identity = 0;
   };
 
   uint64_t id = 0;

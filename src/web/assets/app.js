@@ -15,7 +15,7 @@
  * @typedef {{age: number, read?: number, write?: number}} Sample Seconds ago, and p99 in ms.
  * @typedef {{name: string, health: string, error?: string, waitingFor?: string[],
  *   members?: Member[], jobs?: Job[], latency: Sample[], load?: Load[],
- *   shapes?: Shape[], expiryHeld?: string[]}} ReplicaSet
+ *   shapes?: Shape[], expiryHeld?: string[], archiveAgeSeconds?: number}} ReplicaSet
  * @typedef {Node | string} Child
  */
 
@@ -237,6 +237,9 @@ function detail(set) {
       make("h2", {}, set.error ?? `Members${waiting}`),
       table(headings, rows),
       ...(set.expiryHeld?.length ? [make("p", {}, "Expiry is held since the restore.")] : []),
+      ...(set.archiveAgeSeconds === undefined
+        ? []
+        : [make("p", {}, `The archive is ${set.archiveAgeSeconds} s behind.`)]),
       ...(set.jobs ?? []).flatMap(jobDetail),
     ),
     make("div", {}, make("h2", {}, "p99 latency"), plot(set.latency, 420, 170, true)),

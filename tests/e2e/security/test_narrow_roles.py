@@ -5,7 +5,6 @@ import uuid
 import pytest
 from locked_set import make_locked_set
 from pymongo.errors import OperationFailure
-from refusals import refused
 
 GROUPS = {
     "monitor": [

@@ -61,7 +61,7 @@ BY_ROLE = [
 WHOLE_SET_COMMANDS = {
     *("replSetInitiate", "replSetReconfig", "replSetStepDown", "setDefaultFormat", "currentOp"),
     *("openCheckpoint", "readCheckpoint", "closeCheckpoint", "killAllSessions"),
-    "resumeExpiry",
+    *("resumeExpiry", "readLog", "reportArchive"),
     *("setWriteBlock", "liftWriteBlock", "listWriteBlocks"),
     *("exportWriteResults", "importWriteResults"),
     "_mergeAuthzCollections",

@@ -196,6 +196,9 @@ def test_what_an_older_member_could_not_apply_waits_for_its_upgrade(make_set, ol
     ]
     for database, change in changes:
         assert first.client[database].command(change, check=False).get("code") == 20
+    saver = {"createUser": "saver", "pwd": "secret", "roles": ["archive"]}
+    assert first.client.admin.command(saver, check=False).get("code") == 31
+    changes.append(("admin", saver))
     for member in rest:
         member.stop()
         start_with(member, BINARY)

@@ -1,0 +1,302 @@
+#include "archive/archiver.h"
+
+#include <future>
+
+#include "archive/folder.h"
+#include "archive/instant.h"
+#include "archive/source.h"
+#include "base/logging.h"
+#include "base/pool.h"
+#include "bson/fields.h"
+#include "member/directory_lock.h"
+
+namespace underway::archive {
+namespace {
+
+using namespace std::chrono_literals;
+
+// An idle set stamps an entry every 1 to 1.5 s, so the archive then trails by under 2 s.
+constexpr auto kSliceInterval = 750ms;
+constexpr size_t kSliceBytes = 32 << 20;  // Before compression.
+constexpr auto kPoll = 25ms;
+constexpr auto kRetryPause = 200ms;
+constexpr auto kBaseRetryPause = 2s;  // Each try makes a member flush.
+constexpr auto kWarningInterval = 10s;
+constexpr auto kReportInterval = 5s;
+constexpr std::chrono::milliseconds kLongestUpkeepPause = 1min;
+constexpr uint64_t kLeastLogForBase = 1 << 30;
+
+// A member that is behind may not know the user yet, so a refusal must last.
+constexpr auto kRefusalPatience = 3s;
+bool NeedsOperator(const Error& error) {
+  return error.code() == Code::kInvalidOptions || error.code() == Code::kUnauthorized ||
+         error.code() == Code::kAuthenticationFailed || error.code() == Code::kCommandNotFound ||
+         error.code() == Code::kUnsupportedFormat;
+}
+
+void WarnOfDamage(const Error& error) { LogWarning("{}", error.what()); }
+
+// Where the saved log ends, or where it can begin.
+struct Head {
+  Point point;
+  int64_t time_ms = 0;
+};
+
+class Archiver {
+ public:
+  Archiver(const Options& options, const Folder& folder, const Contents& contents)
+      : options_(options),
+        folder_(folder),
+        topology_(std::make_shared<client::Topology>(options.uri)),
+        guard_(contents.bases().empty() ? "" : contents.bases().back().set_id),
+        log_source_(topology_, guard_, ""),
+        base_source_(topology_, guard_,
+                     contents.bases().empty() ? "" : contents.bases().back().member),
+        needs_base_(contents.bases().empty()) {
+    if (needs_base_) return;
+    const Base& base = contents.bases().back();
+    const std::vector<const Slice*> log = contents.LogAfter(base.point);
+    head_ =
+        log.empty() ? Head{base.point, base.time_ms} : Head{log.back()->last, log.back()->time_ms};
+  }
+
+  void Run(const std::function<bool()>& stopped) {
+    auto log = std::async(std::launch::async, [this] {
+      Repeat("save the log", log_source_, kRetryPause, &Archiver::FollowLog);
+      SaveSlice();
+    });
+    auto bases = std::async(std::launch::async, [this] {
+      Repeat("take a base", base_source_, kBaseRetryPause, &Archiver::KeepBases);
+    });
+    while (!stop_.stop_requested() && !stopped()) {
+    }
+    stop_.request_stop();
+    log.get();
+    bases.get();
+  }
+
+ private:
+  void Repeat(std::string_view what, Source& source, Clock::duration pause,
+              void (Archiver::*step)()) {
+    Deadline warn_at;
+    Deadline give_up = kNoDeadline;
+    while (!stop_.stop_requested()) {
+      try {
+        (this->*step)();
+        give_up = kNoDeadline;
+      } catch (const std::exception& failure) {
+        if (stop_.stop_requested()) return;
+        const auto* error = dynamic_cast<const Error*>(&failure);
+        const Deadline now = Clock::now();
+        const bool refused = error != nullptr && NeedsOperator(*error);
+        give_up = refused ? std::min(give_up, now + kRefusalPatience) : kNoDeadline;
+        if (now >= give_up) {
+          stop_.request_stop();
+          throw;
+        }
+        if (now >= warn_at) {
+          LogWarning("cannot {}, and will try again: {}", what, failure.what());
+          warn_at = now + kWarningInterval;
+        }
+        source.OnFailure();
+        Sleep(stop_.get_token(), pause);
+      }
+    }
+  }
+
+  // --- The log's thread ---
+
+  void FollowLog() {
+    if (!head_) {
+      const std::lock_guard lock(mutex_);
+      head_ = std::exchange(begun_base_, std::nullopt);
+    }
+    // While a slice cannot be written, no more is read.
+    const bool more = head_ && (pending_bytes_ >= kSliceBytes || ReadLog(*head_));
+    if (pending_bytes_ >= kSliceBytes || Clock::now() >= saved_at_ + kSliceInterval) SaveSlice();
+    if (!more) Sleep(stop_.get_token(), kPoll);
+  }
+
+  // Returns whether more can be read at once.
+  bool ReadLog(Head& head) try {
+    log_source_.Choose();
+    Batch batch = log_source_.ReadAfter(head.point);
+    if (batch.entries.empty()) return false;
+    if (batch.last.history != head.point.history) SaveSlice();
+    if (pending_.empty()) slice_.before = head.point;
+    slice_.last = head.point = batch.last;
+    slice_.time_ms = head.time_ms = batch.time_ms != 0 ? batch.time_ms : head.time_ms;
+    pending_bytes_ += batch.bytes;
+    std::ranges::move(batch.entries, std::back_inserter(pending_));
+    return batch.more;
+  } catch (const Error& error) {
+    if (error.code() != Code::kChangeStreamHistoryLost) throw;
+    SaveSlice();
+    LogWarning(
+        "the archive has a gap, since {}. The times from {} until the next base cannot be restored",
+        error.what(), FormatInstant(head.time_ms + 1));
+    head_.reset();
+    const std::lock_guard lock(mutex_);
+    begun_base_.reset();
+    needs_base_ = true;
+    ++gaps_;
+    return false;
+  }
+
+  void SaveSlice() {
+    if (pending_.empty()) return;
+    folder_.AddSlice(slice_, pending_);
+    pending_.clear();
+    pending_bytes_ = 0;
+    saved_at_ = Clock::now();
+    if (!needs_base_ && saved_at_ >= report_at_) Report(slice_.time_ms);
+  }
+
+  // So that the set can raise the alarm even if this process is gone.
+  void Report(int64_t latest_ms) try {
+    const client::TopologyView view = topology_->Current();
+    if (!view.leader) return;
+    report_at_ = Clock::now() + kReportInterval;
+    log_source_.client().RunOn(
+        view.servers[*view.leader].address, "admin",
+        client::Command("reportArchive", latest_ms).Add("maxTimeMS", 500).Finish());
+  } catch (const Error& error) {
+    LogInfo("the set has not heard how far the archive reaches: {}", error.what());
+  }
+
+  // --- The bases' thread ---
+
+  void KeepBases() {
+    const Contents contents = folder_.Scan(WarnOfDamage);
+    // Pruning comes first, since the new base may need its room.
+    const Contents::Expired expired = contents.ExpiredAfter(options_.keep.count());
+    folder_.Remove(expired);
+    if (!expired.bases.empty()) folder_.RemoveUnusedFiles();
+    if (needs_base_ || IsBaseDue(contents)) {
+      TakeBase();
+      folder_.RemoveUnusedFiles();
+    }
+    const Deadline until = Clock::now() + std::min(options_.base_interval / 4, kLongestUpkeepPause);
+    while (Sleep(stop_.get_token(), kPoll) && !needs_base_ && Clock::now() < until) {
+    }
+  }
+
+  // A base is also due once replaying would be most of a restore, or a slice has gone missing.
+  bool IsBaseDue(const Contents& contents) const {
+    if (contents.bases().empty()) return true;
+    const Base& base = contents.bases().back();
+    uint64_t base_bytes = 0, log_bytes = 0;
+    int64_t reached_ms = base.time_ms;
+    for (const SavedFile& file : base.files) base_bytes += file.bytes;
+    for (const Slice* slice : contents.LogAfter(base.point)) {
+      log_bytes += slice->bytes;
+      reached_ms = slice->time_ms;
+    }
+    // A listing can miss a slice that is added meanwhile, and show the next.
+    constexpr int64_t kListingMs = 10'000;
+    const auto is_cut_off = [&](const Slice& slice) {
+      return slice.time_ms > reached_ms + kListingMs;
+    };
+    return reached_ms - base.time_ms >= options_.base_interval.count() ||
+           log_bytes > std::max(base_bytes, kLeastLogForBase) ||
+           std::ranges::any_of(contents.slices(), is_cut_off);
+  }
+
+  void TakeBase() {
+    const int gaps = gaps_;
+    const OnBlock go_on = [&](std::string_view) {
+      if (stop_.stop_requested() || gaps != gaps_)
+        Fail(Code::kInterrupted, "the log after it is lost");
+    };
+    Base base{.member = base_source_.Choose()};
+    client::Client& client = base_source_.client();
+    client.Leader();  // Without one, a member refuses as if the user lacked the right.
+    const bson::Document opened = DespiteOverload([&] {
+      return client.RunOn(base.member, "admin", client::Command("openCheckpoint", 1).Finish());
+    });
+    RemoteCheckpoint checkpoint(client, base.member, opened);
+    if (IsTruthy(opened["unconfirmed"]))
+      Fail(Code::kNotPrimaryOrSecondary, "{} has no leader", base.member);
+    base.point = {
+        static_cast<uint64_t>(bson::Optional(opened, "history", bson::ToInteger).value_or(0)),
+        Position(static_cast<uint64_t>(ToInteger(Field(opened, "position"))))};
+    if (base.point.history == 0) {
+      Fail(Code::kUnsupportedFormat, "an archive needs set version 7: upgrade every member first");
+    }
+    // The next stamp bounds its time, even if its own last one is late.
+    for (Point point = base.point; base.time_ms == 0; go_on({})) {
+      const Batch batch = base_source_.ReadAfter(point);
+      point = batch.last;
+      base.time_ms = batch.time_ms;
+      base.set_id = batch.set_id;
+      if (!batch.more) Sleep(stop_.get_token(), kPoll);
+    }
+    if (const std::lock_guard lock(mutex_); gaps == gaps_) begun_base_ = {base.point, base.time_ms};
+
+    LogInfo("taking a base of {} MiB from {}", checkpoint.bytes() >> 20, base.member);
+    const uint64_t fetched = FetchFiles(checkpoint, go_on);
+    base.files = checkpoint.files();
+    folder_.AddBase(base);
+    LogInfo("saved a base, of which {} MiB were new. It restores the times from {}", fetched >> 20,
+            FormatInstant(base.time_ms + 1));
+    if (const std::lock_guard lock(mutex_); gaps == gaps_) needs_base_ = false;
+  }
+
+  // A file that an earlier base has is read again, so that its damage does not pass to this one.
+  uint64_t FetchFiles(RemoteCheckpoint& checkpoint, const OnBlock& go_on) const {
+    const std::map<uint64_t, uint64_t> stored = folder_.StoredFiles();
+    uint64_t fetched = 0;
+    for (size_t number = 0; number < checkpoint.files().size(); ++number) {
+      SavedFile& file = checkpoint.files()[number];
+      if (const auto found = stored.find(file.identity); found != stored.end()) {
+        checkpoint.KeepOpen();
+        try {
+          file.checksum = found->second;
+          folder_.ReadFile(file, go_on);
+          continue;
+        } catch (const Error& error) {
+          if (error.code() != Code::kDataCorruptionDetected) throw;
+          LogWarning("{}, so it is fetched again", error.what());
+        }
+      }
+      checkpoint.Fetch(number, folder_.BeginFile(file), go_on);
+      folder_.AddFile(file);
+      fetched += file.bytes;
+    }
+    return fetched;
+  }
+
+  const Options& options_;
+  const Folder& folder_;
+  const std::shared_ptr<const client::Topology> topology_;
+  SetGuard guard_;
+  std::stop_source stop_;
+
+  Source log_source_;
+  std::optional<Head> head_;  // Empty in a gap. It includes the pending entries.
+  Slice slice_;
+  std::vector<raft::Entry> pending_;
+  size_t pending_bytes_ = 0;
+  Clock::time_point saved_at_;
+  Deadline report_at_;
+
+  Source base_source_;
+
+  std::mutex mutex_;  // Held to change the rest.
+  std::optional<Head> begun_base_;
+  std::atomic<bool> needs_base_;  // No finished base leads to the head.
+  std::atomic<int> gaps_ = 0;
+};
+
+}  // namespace
+
+void Run(const Options& options, const std::function<bool()>& stopped) {
+  member::KeepFilesPrivate();  // It holds every database, and the users' credentials.
+  const Folder folder(options.directory);
+  const member::DirectoryLock lock(options.directory);
+  folder.Prepare();
+  Archiver archiver(options, folder, folder.Scan(WarnOfDamage));
+  archiver.Run(stopped);
+}
+
+}  // namespace underway::archive

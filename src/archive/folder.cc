@@ -1,0 +1,241 @@
+#include "archive/folder.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "archive/instant.h"
+#include "bson/record.h"
+#include "log/disk.h"
+#include "log/frame.h"
+#include "member/directory_lock.h"
+#include "replica/copy/manifest.h"
+#include "replica/directory.h"
+
+namespace underway::archive {
+
+void Fields(Base& base, auto&& field) {
+  field("history", base.point.history);
+  field("position", base.point.position);
+  field("time", base.time_ms);
+  field("setId", base.set_id);
+  field("member", base.member);
+  field("files", base.files);
+}
+
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint8_t kVersion = 1;
+constexpr std::string_view kBases = "bases", kFiles = "files", kSlices = "slices",
+                           kDrafts = ".partial";
+
+// Other tools leave their own files here, such as those that they are still copying.
+std::vector<std::string> List(const fs::path& folder) {
+  if (!fs::is_directory(folder)) return {};
+  std::vector<std::string> names = log::Disk::Real().List(folder);
+  std::erase_if(names, [](const std::string& name) { return name.find('.') != std::string::npos; });
+  return names;
+}
+
+// A name is hexadecimal numbers between dashes.
+template <size_t kCount>
+std::optional<std::array<uint64_t, kCount>> ParseName(const std::string& name) {
+  const std::vector<std::string> parts = absl::StrSplit(name, '-');
+  if (parts.size() != kCount) return std::nullopt;
+  std::array<uint64_t, kCount> numbers{};
+  for (size_t i = 0; i < kCount; ++i) {
+    if (!absl::SimpleHexAtoi(parts[i], &numbers[i])) return std::nullopt;
+  }
+  return numbers;
+}
+
+// The name without the checksum, which covers it too.
+std::string LabelOf(const Slice& slice) {
+  return fmt::format("{:011x}-{:x}-{:x}-{:x}-{:x}-{:x}", slice.time_ms, slice.before.history,
+                     slice.before.position.number(), slice.last.history,
+                     slice.last.position.number(), slice.bytes);
+}
+
+uint64_t ChecksumOf(const Slice& slice, std::string_view bytes) {
+  return Checksum(bytes, Checksum(LabelOf(slice)));
+}
+
+std::string NameOf(int64_t time_ms, std::string_view manifest) {
+  return fmt::format("{:011x}-{:016x}", time_ms, Checksum(manifest));
+}
+
+Error Damaged(const fs::path& path) {
+  return {Code::kDataCorruptionDetected,
+          fmt::format("{} is {}", path.string(), fs::exists(path) ? "damaged" : "missing")};
+}
+
+void RequireSize(const fs::path& path, uint64_t bytes) {
+  if (!fs::exists(path) || fs::file_size(path) != bytes) throw Damaged(path);
+}
+
+}  // namespace
+
+Folder::Folder(fs::path root) : root_(std::move(root)) {
+  if (fs::exists(root_) && !fs::exists(root_ / kBases) && !fs::exists(root_ / kSlices) &&
+      !(fs::is_directory(root_) && replica::IsBlank(root_))) {
+    Fail(Code::kInvalidOptions, "{} is neither empty nor an archive", root_.string());
+  }
+}
+
+fs::path Folder::PathOf(const Slice& slice) const {
+  const std::string time = FormatInstant(slice.time_ms);
+  return root_ / kSlices / time.substr(0, time.find(':')) /
+         fmt::format("{}-{:016x}", LabelOf(slice), slice.checksum);
+}
+
+fs::path Folder::PathOf(const SavedFile& file) const {
+  return root_ / kFiles / fmt::format("{:016x}-{:016x}", file.identity, file.checksum);
+}
+
+fs::path Folder::DraftOf(const SavedFile& file) const {
+  return (root_ / kDrafts / kFiles) += fs::path(file.name).extension();
+}
+
+std::vector<Base> Folder::ScanBases(const OnDamage& on_damage) const {
+  std::vector<Base> bases;
+  for (const std::string& name : List(root_ / kBases)) {
+    const auto numbers = ParseName<2>(name);
+    const fs::path path = root_ / kBases / name;
+    std::error_code pruned;
+    const uint64_t size = fs::file_size(path, pruned);
+    if (!numbers || pruned == std::errc::no_such_file_or_directory) continue;
+    const std::string manifest = member::ReadSmallFile(path, pruned ? 0 : size);
+    if (Checksum(manifest) != numbers->back()) {
+      on_damage(Damaged(path));
+      continue;
+    }
+    Base& base = bases.emplace_back(bson::DecodeRecord<Base>(manifest, kVersion, path.string()));
+    base.name = name;
+    for (const SavedFile& file : base.files) replica::CheckFileName(file.name);
+  }
+  return bases;
+}
+
+Contents Folder::Scan(const OnDamage& on_damage) const {
+  std::vector<Base> bases = ScanBases(on_damage);
+  std::vector<Slice> slices;
+  for (const std::string& hour : List(root_ / kSlices)) {
+    for (const std::string& name : List(root_ / kSlices / hour)) {
+      const auto numbers = ParseName<7>(name);
+      if (!numbers) continue;
+      const auto [time, history_before, before, history, last, bytes, checksum] = *numbers;
+      slices.push_back({{history_before, Position(before)},
+                        {history, Position(last)},
+                        static_cast<int64_t>(time),
+                        bytes,
+                        checksum});
+    }
+  }
+  return {std::move(bases), std::move(slices)};
+}
+
+std::string Folder::ReadChecked(const Slice& slice) const {
+  const fs::path path = PathOf(slice);
+  RequireSize(path, slice.bytes);
+  std::string bytes = member::ReadSmallFile(path, slice.bytes);
+  if (ChecksumOf(slice, bytes) != slice.checksum) throw Damaged(path);
+  if (bytes[0] != kVersion) {
+    Fail(Code::kUnsupportedFormat, "{} is from a newer release", path.string());
+  }
+  return bytes;
+}
+
+std::vector<raft::Entry> Folder::ReadSlice(const Slice& slice) const {
+  return log::DecodeEntries(
+      raft::Payload(log::Decompress(std::string_view(ReadChecked(slice)).substr(1))));
+}
+
+void Folder::ReadFile(const SavedFile& file, const OnBlock& on_block) const {
+  RequireSize(PathOf(file), file.bytes);
+  if (!Matches(PathOf(file), file, on_block)) throw Damaged(PathOf(file));
+}
+
+void Folder::Prepare() const {
+  fs::remove_all(root_ / kDrafts);
+  for (const std::string_view name : {kBases, kFiles, kSlices, kDrafts}) {
+    replica::MakeDirectory(root_ / name);
+  }
+}
+
+void Folder::Add(const fs::path& path, std::string_view bytes) const {
+  const fs::path draft = root_ / kDrafts / path.filename();
+  try {
+    const auto file = log::Disk::Real().Open(draft);
+    file->Write(0, bytes);
+    file->Sync();
+    replica::MakeDirectory(path.parent_path());
+    replica::MoveDurably(draft, path);
+  } catch (const std::exception&) {
+    fs::remove(draft);
+    throw;
+  }
+}
+
+void Folder::AddSlice(Slice slice, std::span<const raft::Entry> entries) const {
+  std::string plain;
+  log::PutEntries(plain, entries);
+  std::string bytes(1, kVersion);
+  log::PutCompressed(bytes, plain);
+  slice.bytes = bytes.size();
+  slice.checksum = ChecksumOf(slice, bytes);
+  Add(PathOf(slice), bytes);
+}
+
+std::map<uint64_t, uint64_t> Folder::StoredFiles() const {
+  std::map<uint64_t, uint64_t> checksums;
+  for (const std::string& name : List(root_ / kFiles)) {
+    if (const auto numbers = ParseName<2>(name)) checksums[numbers->front()] = numbers->back();
+  }
+  return checksums;
+}
+
+fs::path Folder::BeginFile(const SavedFile& file) const {
+  fs::remove(DraftOf(file));
+  return DraftOf(file);
+}
+
+void Folder::AddFile(const SavedFile& file) const {
+  replica::MoveDurably(DraftOf(file), PathOf(file));
+}
+
+void Folder::AddBase(const Base& base) const {
+  const bson::Document manifest = bson::EncodeRecord(base, kVersion);
+  Add(root_ / kBases / NameOf(base.time_ms, manifest.bytes()), manifest.bytes());
+}
+
+void Folder::Remove(const Contents::Expired& expired) const {
+  for (const Base* base : expired.bases) fs::remove(root_ / kBases / base->name);
+  log::Disk::Real().SyncDirectory(root_ / kBases);
+  std::set<fs::path> hours;
+  for (const Slice* slice : expired.slices) {
+    fs::remove(PathOf(*slice));
+    hours.insert(PathOf(*slice).parent_path());
+  }
+  std::error_code not_empty;
+  for (const fs::path& hour : hours) fs::remove(hour, not_empty);
+}
+
+void Folder::RemoveUnusedFiles() const {
+  bool damaged = false;
+  std::set<fs::path> used;
+  for (const Base& base : ScanBases([&](const Error&) { damaged = true; })) {
+    for (const SavedFile& file : base.files) used.insert(PathOf(file));
+  }
+  if (damaged) return;  // A good copy of that manifest may yet be put back.
+  for (const std::string& name : List(root_ / kFiles)) {
+    const fs::path path = root_ / kFiles / name;
+    if (ParseName<2>(name) && !used.contains(path)) fs::remove(path);
+  }
+}
+
+}  // namespace underway::archive
