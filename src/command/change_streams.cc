@@ -5,6 +5,7 @@
 #include "command/service.h"
 #include "member/member.h"
 #include "store/snapshot.h"
+#include "store/store.h"
 #include "watch/streams.h"
 
 namespace underway::command {
@@ -20,7 +21,8 @@ constexpr size_t kMaxStages = 1000;
 constexpr auto kDefaultWait = std::chrono::milliseconds(1000);
 
 void RequireEvents(const Call& call) {
-  if (call.member().replica().AllMembersRead(kSetVersion7)) return;
+  // A stream begins at the store, which may be behind the entry that raised the set version.
+  if (call.member().store().Current()->history().id != 0) return;
   Fail(Code::kIllegalOperation, "change streams need every member to run release 0.6.0 or later");
 }
 

@@ -13,7 +13,6 @@ using Kind = effect::Notice::Kind;
 using Verb = effect::Details::Verb;
 using update::PathChange;
 
-constexpr Code kNoMatchingDocument{47};
 constexpr size_t kUuidBytes = 16;
 constexpr uint8_t kUuidSubtype = 4;
 

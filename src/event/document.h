@@ -21,8 +21,10 @@ std::string_view TypeName(const Event& event);
 // Whether only a stream with expanded events shows it.
 bool IsExpanded(const Event& event);
 
-// Adds every field but `_id`. `current` is the result of an update's lookup. Throws error 47 if a
-// required image was not kept.
+inline constexpr Code kNoMatchingDocument{47};
+
+// Adds every field but `_id`. `current` is the result of an update's lookup. Throws
+// kNoMatchingDocument if a required image was not kept.
 void AddFields(bson::Builder& out, const Event& event, const Form& form,
                std::optional<bson::View> current = std::nullopt);
 

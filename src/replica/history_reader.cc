@@ -75,7 +75,13 @@ std::vector<raft::Entry> HistoryReader::Fetch(Position first, size_t max_bytes, 
     if (member.id == resources_.options.self) continue;
     try {
       if (!member.reachable) Fail(Code::kHostUnreachable, "it is unreachable");
-      ask(std::make_unique<RemoteCheckpoints>(handshake_.Dial(member.id, Lane::kCopy)));
+      const auto fell_silent = [this, id = member.id] {
+        return std::ranges::none_of(tracker_.status().members, [&](const MemberStatus& each) {
+          return each.id == id && each.reachable;
+        });
+      };
+      ask(std::make_unique<RemoteCheckpoints>(handshake_.Dial(member.id, Lane::kCopy),
+                                              fell_silent));
     } catch (const Error& error) {
       if (error.code() == Code::kChangeStreamHistoryLost ||
           error.code() == Code::kDataCorruptionDetected) {

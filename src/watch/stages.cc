@@ -46,6 +46,12 @@ std::vector<bson::Document> Split(bson::View event, Token token) {
   return fragments;
 }
 
+bool ReadsImages(const filter::Node& node) {
+  if (node.has_path()) return node.path.starts_with("fullDocument");
+  return filter::HasExpression(node) || node.children.empty() ||
+         std::ranges::any_of(node.children, ReadsImages);
+}
+
 }  // namespace
 
 Stages::Stages(bson::View pipeline, const expr::Variables& variables) {
@@ -74,6 +80,14 @@ Stages::Stages(bson::View pipeline, const expr::Variables& variables) {
 bool Stages::AlwaysRejects(bson::View event) const {
   return std::ranges::any_of(first_filters_, [&](const filter::Filter& filter) {
     return !filter::HasExpression(filter.root()) && !filter.Matches(event);
+  });
+}
+
+bool Stages::RejectsWithAnyImages(bson::View event) const {
+  return std::ranges::any_of(first_filters_, [&](const filter::Filter& filter) {
+    return std::ranges::any_of(filter.root().conjuncts(), [&](const filter::Node& node) {
+      return !ReadsImages(node) && !filter::Matches(node, event);
+    });
   });
 }
 

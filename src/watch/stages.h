@@ -20,6 +20,8 @@ class Stages {
   std::span<const filter::Filter> first_filters() const { return first_filters_; }
   // Whether those would reject this event whenever they saw it.
   bool AlwaysRejects(bson::View event) const;
+  // The same, whatever images the event had.
+  bool RejectsWithAnyImages(bson::View event) const;
 
   // Nothing if it is filtered out, or else the event or its fragments. Throws if its `_id` was
   // changed, or it is too large.

@@ -185,12 +185,21 @@ void Stream::Take(const event::Event& event) {
   if (ready_.empty()) Pass(WithPart(token, invalidated_ ? Token::kInvalidate : Token::kPassedOver));
 }
 
-void Stream::Show(const event::Event& event, Token token) {
+void Stream::Show(const event::Event& event, Token token) try {
   for (bson::Document& each : stages_->Apply(Describe(event, token), token)) {
     // A fragment begins with its token and this field.
     if ((++each.begin())->name == "splitEvent") token = Token::Parse(each["_id"].AsView());
     if (token > token_) ready_.emplace_back(token, std::move(each));
   }
+} catch (const Error& error) {
+  if (error.code() != event::kNoMatchingDocument) throw;
+  // An image is required only of the events that the filters might pass.
+  event::Form form = spec_.form;
+  form.after = form.before = event::Image::kNone;
+  bson::Builder bare;
+  token.AddTo(bare, "_id");
+  event::AddFields(bare, event, form);
+  if (!stages_->RejectsWithAnyImages(bare.Finish())) throw;
 }
 
 bson::Document Stream::Describe(const event::Event& event, const Token& token) {

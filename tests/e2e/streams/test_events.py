@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from pymongo import UpdateOne
 from pymongo.errors import OperationFailure
+from refusals import refused
 from stream_tools import RandomWrites, contents, replay, take, take_through
 
 IMAGES = {"changeStreamPreAndPostImages": {"enabled": True}}
@@ -210,3 +211,21 @@ def test_a_filter_gives_the_events_that_a_query_finds_among_all(db, full_documen
         expected = list(saved.find(match).sort("_id"))
         with db.watch([{"$match": match}], **options) as stream:
             assert expected and take(stream, len(expected)) == expected, match
+
+
+def test_an_image_is_required_only_of_events_that_the_filter_might_pass(db):
+    db.create_collection("kept", changeStreamPreAndPostImages={"enabled": True})
+
+    def watch(condition):
+        return db.watch([{"$match": condition}], full_document_before_change="required")
+
+    for collection in (db.other, db.kept):
+        collection.insert_one({"n": 0})
+    by_name = watch({"ns.coll": {"$regex": "^kept"}, "fullDocumentBeforeChange.n": 0})
+    by_image = watch({"$or": [{"ns.coll": "kept"}, {"fullDocumentBeforeChange.n": 0}]})
+    for collection in (db.other, db.kept):
+        collection.update_one({}, {"$inc": {"n": 1}})
+    with by_name, by_image:
+        assert next(by_name)["ns"]["coll"] == "kept"
+        with refused(47):
+            next(by_image)
