@@ -5,6 +5,7 @@
 #include "log/frame.h"
 #include "member/member.h"
 #include "store/store.h"
+#include "write/archive_mark.h"
 #include "write/writer.h"
 
 namespace underway::command {
