@@ -36,6 +36,11 @@ inline constexpr uint8_t kCode = 0x58;
 inline constexpr uint8_t kCodeWithScope = 0x5c;
 inline constexpr uint8_t kMaxKey = 0xf0;
 
+// No first byte is another's inverse, so it tells whether the key is descending.
+constexpr bool IsInverted(uint8_t first) {
+  return (first >= 0x80) != (first == kMaxKey || first == static_cast<uint8_t>(~kMaxKey));
+}
+
 // Classes of magnitude. Between these two, kBelowOne + n has a whole part that takes n bytes.
 inline constexpr int kBelowOne = 1;
 inline constexpr int kHuge = 10;  // from 2^63 on

@@ -1,5 +1,7 @@
 #include "engine/value_cache.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>
@@ -8,6 +10,7 @@
 #include <thread>
 
 #include "base/coding.h"
+#include "base/short_bytes.h"
 
 namespace underway::engine {
 namespace {
@@ -169,20 +172,56 @@ void ValueCache::Offer(std::string_view key, Epoch snapshot, std::string_view va
   Offer({Item::Make(key, value, snapshot), read, Checksum(key)}, snapshot);
 }
 
-void ValueCache::Offer(Taken taken, Epoch snapshot) {
+void ValueCache::Replace(std::string_view key, Epoch snapshot, std::string_view value) {
+  Offer({Item::Make(key, value, snapshot), false, Checksum(key)}, snapshot, /*replaces=*/true);
+}
+
+void ValueCache::Edit(std::string_view key, Epoch step,
+                      absl::FunctionRef<std::string_view(std::string_view)> edit) {
+  const uint64_t hash = Checksum(key);
+  Bucket& bucket = BucketOf(hash);
+  const std::lock_guard lock(bucket);
+  bucket.last_write = step;
+  const size_t way = bucket.Find(hash, key);
+  if (way == kWays) return;
+  const std::string_view old = bucket.items[way]->value();
+  const std::string_view value = edit(old);
+  if (value.data() == old.data()) return;
+  const bool read = (bucket.read >> way & 1) != 0;
+  bucket.Remove(way);
+  if (Item::Owner item = Item::Make(key, value, step)) bucket.Add(hash, std::move(item), read);
+}
+
+void ValueCache::Offer(Taken taken, Epoch snapshot, bool replaces) {
   if (!taken.item) return;
   Bucket& bucket = BucketOf(taken.hash);
   const std::unique_lock lock(bucket, std::try_to_lock);
-  if (!lock || bucket.last_write > snapshot || bucket.Find(taken.hash, taken.item->key()) != kWays)
-    return;
+  if (!lock || bucket.last_write > snapshot) return;
+  if (const size_t way = bucket.Find(taken.hash, taken.item->key()); way != kWays) {
+    if (!replaces) return;
+    bucket.Remove(way);
+  }
   taken.item->since = bucket.last_write;
   bucket.Add(taken.hash, std::move(taken.item), taken.read);
 }
 
 void ValueCache::Prefetch(std::string_view key) { __builtin_prefetch(&BucketOf(Checksum(key)), 1); }
 
-void ValueCache::PrefetchValue(std::string_view key) {
-  const uint64_t hash = Checksum(key);
+void ValueCache::PrefetchValue(std::string_view key) { PrefetchValue(Checksum(key)); }
+
+void ValueCache::PrefetchValues(std::string_view base, std::span<const std::string_view> keys) {
+  thread_local ByteBuffer full;
+  absl::InlinedVector<uint64_t, kOverlappedWrites> hashes;
+  for (const std::string_view key : keys) {
+    if (key.size() > kMaxItemBytes) continue;
+    full.assign(base);
+    full.append(key);
+    __builtin_prefetch(&BucketOf(hashes.emplace_back(Checksum(full.view()))), 1);
+  }
+  for (const uint64_t hash : hashes) PrefetchValue(hash);
+}
+
+void ValueCache::PrefetchValue(uint64_t hash) {
   Bucket& bucket = BucketOf(hash);
   const std::unique_lock lock(bucket, std::try_to_lock);
   if (lock) bucket.Prefetch(hash, std::min(bucket.Bytes(), kPrefetchedBytes));

@@ -39,10 +39,18 @@ class ValueCache {
   // It looks at no item, and so is wrong for up to one absent key in fifty.
   bool MayHold(std::string_view key);
   void Offer(std::string_view key, Epoch snapshot, std::string_view value, bool read = false);
+  // Like Offer, but also in place of an item.
+  void Replace(std::string_view key, Epoch snapshot, std::string_view value);
+  // A write that changes the key's item, if there is one. `edit` returns the new value, or the
+  // view that it was given.
+  void Edit(std::string_view key, Epoch step,
+            absl::FunctionRef<std::string_view(std::string_view)> edit);
   // Makes any call for that key, some time later, quicker.
   void Prefetch(std::string_view key);
   // Likewise a Peek.
   void PrefetchValue(std::string_view key);
+  // Likewise for several keys, each of which follows `base`.
+  void PrefetchValues(std::string_view base, std::span<const std::string_view> keys);
   // Several at a time, so that their misses of the processor's cache overlap.
   void Write(std::span<const Change> changes, Epoch step);
   void Write(std::string_view key, Epoch step, std::optional<std::string_view> value) {
@@ -74,7 +82,8 @@ class ValueCache {
   std::vector<Taken> Take(size_t first_bucket, size_t end_bucket, std::string_view prefix,
                           Epoch snapshot, Renaming renaming);
   bool Copy(std::string_view key, Epoch snapshot, std::string& value, bool counts_as_read);
-  void Offer(Taken taken, Epoch snapshot);
+  void Offer(Taken taken, Epoch snapshot, bool replaces = false);
+  void PrefetchValue(uint64_t hash);
   Bucket& BucketOf(uint64_t hash);
 
   std::vector<Bucket> buckets_;

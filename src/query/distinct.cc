@@ -145,7 +145,8 @@ bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::st
   query.sort = {};
   query.any_order = true;
   query.reducer = &collector;
-  std::optional<Profiled> plan(std::in_place, snapshot, ns, query, path);
+  const std::shared_ptr<const Shape> shape = ShapeOf(query);
+  std::optional<Profiled<Execution>> plan(std::in_place, ns, shape, snapshot, ns, query, path);
   int64_t without_value = 0;
   const bool may_scan = !HasHint(query.hint) && (!query.filter || query.filter->spec().empty());
   while (const std::optional<bson::View> document = plan->Next(op)) {
@@ -155,7 +156,7 @@ bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::st
                plan->stats().keys_examined != 0 && ScanIsCheaper(*snapshot->Find(ns), path)) {
       static const bson::Document natural = bson::Builder().Add("$natural", 1).Finish();
       query.hint = natural.view().AsDocument();
-      plan.emplace(snapshot, ns, query, path);
+      plan.emplace(ns, shape, snapshot, ns, query, path);
     }
   }
   return collector.values.Finish();

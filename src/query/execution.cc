@@ -170,9 +170,9 @@ Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::strin
   }
 }
 
-int64_t Execution::wanted() const {
+int64_t WantedBy(const Query& query) {
   int64_t sum = 0;
-  return query_.limit == 0 || __builtin_add_overflow(query_.skip, query_.limit, &sum) ? 0 : sum;
+  return query.limit == 0 || __builtin_add_overflow(query.skip, query.limit, &sum) ? 0 : sum;
 }
 
 std::optional<TieOrder> Execution::TiesFor(const Candidate& candidate) const {
@@ -223,6 +223,7 @@ void Execution::OpenWinner() {
   if (whole || Sorts(winner, goal_)) NoteFieldsRead(winner);
   // Reading ahead copies its results, so it pays only if they are less than what is read.
   const bool reduces = !goal_.conjuncts.empty() || !shared_.fields.whole_document;
+  if (!Sorts(winner, goal_)) shared_.wanted = wanted();
   source_ = whole && reduces ? OpenCollectionScan(shared_) : OpenSource(winner, shared_);
 }
 

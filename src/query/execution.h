@@ -16,6 +16,9 @@
 
 namespace underway::query {
 
+// How many results must be found, those skipped included, or 0 for all.
+int64_t WantedBy(const Query& query);
+
 class Execution : public Plan {
  public:
   Execution(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
@@ -29,6 +32,11 @@ class Execution : public Plan {
   std::string Summary() const override;
   bool IsNaturalScan() const override;
 
+  // Before it runs. Null if there is a choice.
+  const Candidate* SoleCandidate() const {
+    return candidates_.size() == 1 ? candidates_.data() : nullptr;
+  }
+
   // See Source::SkipValue.
   void SkipValue() { source_->SkipValue(); }
 
@@ -36,8 +44,7 @@ class Execution : public Plan {
   // What the sorter holds. Unless documents, only those that are returned are fetched.
   enum class Sorted { kDocuments, kIds, kDocumentKeys };
 
-  // How many results must be found, those skipped included, or 0 for all.
-  int64_t wanted() const;
+  int64_t wanted() const { return WantedBy(query_); }
   // The order of ties, unless a stable sort of what the candidate finds gives it.
   std::optional<TieOrder> TiesFor(const Candidate& candidate) const;
   void Pick(Operation& op, bool thorough);

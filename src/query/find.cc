@@ -4,6 +4,7 @@
 
 #include "bson/key.h"
 #include "query/execution.h"
+#include "query/index_lookup.h"
 #include "query/planner.h"
 #include "query/profiled.h"
 #include "query/usage.h"
@@ -53,13 +54,18 @@ class IdLookup : public Plan {
 
 std::unique_ptr<Plan> Open(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                            const Query& query) {
-  if (query.filter != nullptr && IsIdEquality(query.filter->root()) && query.sort.empty() &&
-      !HasHint(query.hint) && query.skip == 0 && query.limit >= 0) {
-    if (const store::CollectionView* collection = snapshot->Find(ns)) {
+  const store::CollectionView* collection = snapshot->Find(ns);
+  if (collection != nullptr && query.filter != nullptr) {
+    if (IsIdEquality(query.filter->root()) && query.sort.empty() && !HasHint(query.hint) &&
+        query.skip == 0 && query.limit >= 0) {
       return std::make_unique<IdLookup>(std::move(snapshot), *collection, query);
     }
+    // A query that has proved long may do better by reading everything.
+    if (const Operation* op = Operation::Current(); op != nullptr && op->is_inline()) {
+      if (auto lookup = OpenIndexLookup(snapshot, *collection, query)) return lookup;
+    }
   }
-  return std::make_unique<Profiled>(std::move(snapshot), ns, query);
+  return std::make_unique<Profiled<Execution>>(ns, ShapeOf(query), std::move(snapshot), ns, query);
 }
 
 int64_t Count(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns, Query query,
@@ -67,7 +73,7 @@ int64_t Count(std::shared_ptr<const store::Snapshot> snapshot, std::string_view 
   const expr::FieldSet none;
   query.fields = &none;
   query.sort = {};
-  return Profiled(std::move(snapshot), ns, query).Count(op);
+  return Profiled<Execution>(ns, ShapeOf(query), std::move(snapshot), ns, query).Count(op);
 }
 
 std::optional<std::string> IdKeyOf(const filter::Filter& filter) {

@@ -100,12 +100,20 @@ uint64_t StoredBytes(const store::CollectionView& collection, const Table& table
 }
 
 KeyScan::KeyScan(const store::CollectionView& collection, const Table& table,
-                 const FieldBounds& bounds, store::Direction direction, store::Access access)
+                 const FieldBounds& bounds, store::Direction direction, store::Access access,
+                 std::optional<int64_t> wanted)
     : table_(&table), direction_(direction) {
   if (std::ranges::any_of(bounds, &Intervals::empty)) return;
   checked_ = StoredBounds(table, bounds);
   bool tight = false;
-  cursor_ = OpenCursor(collection, table, Hull(checked_, tight), direction, access);
+  const store::KeyRange range = Hull(checked_, tight);
+  if (wanted && table.index() != nullptr && access == store::Access::kCached && !bounds.empty() &&
+      std::ranges::all_of(bounds, OnePoint)) {
+    cursor_ =
+        collection.ScanIndexGroup(*table.index(), {range.begin, bounds.size(), *wanted}, direction);
+  } else {
+    cursor_ = OpenCursor(collection, table, range, direction, access);
+  }
   if (tight) checked_.clear();
 }
 

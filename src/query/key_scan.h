@@ -26,10 +26,11 @@ uint64_t StoredBytes(const store::CollectionView& collection, const Table& table
 
 class KeyScan {
  public:
-  // Borrows `table`.
+  // Borrows `table`. If `wanted` is given, it may read that many entries at once, or if 0 all.
   KeyScan(const store::CollectionView& collection, const Table& table, const FieldBounds& bounds,
           store::Direction direction = store::Direction::kForward,
-          store::Access access = store::Access::kCached);
+          store::Access access = store::Access::kCached,
+          std::optional<int64_t> wanted = std::nullopt);
 
   // Moves to the next entry, at first to the first. False at the end, or if it is still passing
   // over others once `stats` has `pause_at` keys and documents. It can then go on.

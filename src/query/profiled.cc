@@ -1,63 +1,20 @@
 #include "query/profiled.h"
 
-#include <exception>
-
 #include "query/profile.h"
 
 namespace underway::query {
 
-Profiled::Profiled(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
-                   const Query& query, std::string_view distinct_path)
-    : Execution(std::move(snapshot), ns, query, distinct_path),
-      ns_(ns),
-      shape_(query.filter != nullptr ? Shape::Of(query.filter->root(), query.sort)
-                                     : Shape::Of({}, query.sort)) {}
-
-// An attempt on a network thread that gives up is run again in a pool, and counted there.
-Profiled::~Profiled() {
-  if (!began_inline_ || std::uncaught_exceptions() == 0) EndBatch();
+std::shared_ptr<const Shape> ShapeOf(const Query& query) {
+  return query.filter != nullptr ? Shape::Of(query.filter->root(), query.sort)
+                                 : Shape::Of({}, query.sort);
 }
 
-template <class Work>
-auto Profiled::InBatch(Operation& op, const Work& work) {
-  if (!began_) {
-    began_ = Clock::now();
-    began_inline_ = op.is_inline();
-  }
-  try {
-    return work();
-  } catch (const TooLongForInline&) {
-    ns_.clear();
-    throw;
-  }
-}
-
-std::optional<bson::View> Profiled::Next(Operation& op) {
-  const std::optional<bson::View> document = InBatch(op, [&] { return Execution::Next(op); });
-  if (!document) EndBatch();
-  return document;
-}
-
-int64_t Profiled::Count(Operation& op) {
-  return InBatch(op, [&] { return Execution::Count(op); });
-}
-
-size_t Profiled::Park() {
-  EndBatch();
-  return Execution::Park();
-}
-
-bson::Document Profiled::Explain(Operation& op, Verbosity verbosity) {
-  ns_.clear();
-  return Execution::Explain(op, verbosity);
-}
-
-void Profiled::EndBatch() {
+void Batches::End(const Plan& plan) {
   if (!began_ || ns_.empty()) return;
   const Clock::time_point now = Clock::now();
   const Clock::duration time = now - *std::exchange(began_, std::nullopt);
-  const Stats before = std::exchange(recorded_, stats());
-  Record(ns_, shape_, Summary(),
+  const Stats before = std::exchange(recorded_, plan.stats());
+  Record(ns_, shape_, plan.Summary(),
          {.count = std::exchange(counted_, true) ? 0 : 1,
           .time = time,
           .longest = time,

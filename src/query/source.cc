@@ -64,9 +64,10 @@ class MergedScans {
       : candidate_(candidate), shared_(shared) {
     if (candidate.merged_fields == 0) {
       const bool whole = candidate.narrows_scan == 0 && !candidate.ordered;
-      current_ = &single_.emplace(*shared.collection, candidate.table, candidate.bounds,
-                                  candidate.direction,
-                                  whole ? WholeScanAccess(shared) : store::Access::kCached);
+      current_ = &single_.emplace(
+          *shared.collection, candidate.table, candidate.bounds, candidate.direction,
+          whole ? WholeScanAccess(shared) : store::Access::kCached,
+          candidate.distinct_fields == 0 ? std::optional(shared.wanted) : std::nullopt);
     } else {
       FieldBounds bounds = candidate.bounds;
       AddScans(bounds, 0, 0);
@@ -216,12 +217,10 @@ class ScanSource : public Source {
     const std::string_view key = candidate_.table.kind() == Table::Kind::kIndex
                                      ? cursor().doc_key()
                                      : bytes_.assign(cursor().value()).append(cursor().key());
-    op.Tick();
-    ++shared_.stats.documents_examined;
-    if (!shared_.collection->Fetch(key, record_)) {
-      Fail(Code::kDataCorruptionDetected, "an index of {} has an entry for no document",
-           shared_.collection->definition().ns);
+    if (!std::exchange(prefetched_, true)) {
+      PrefetchDocuments(*shared_.collection, cursor(), shared_.wanted);
     }
+    FetchIndexed(*shared_.collection, key, record_, shared_.stats, op);
     return record_.document();
   }
 
@@ -259,6 +258,7 @@ class ScanSource : public Source {
   std::optional<bson::View> whole_;
   std::string bytes_;
   bool rebuilt_ = false;
+  bool prefetched_ = false;
 };
 
 }  // namespace
@@ -269,6 +269,23 @@ std::unique_ptr<Source> OpenSource(const Candidate& candidate, SharedState& shar
     return std::make_unique<IdSource>(candidate, shared);
   }
   return std::make_unique<ScanSource>(candidate, shared);
+}
+
+void FetchIndexed(const store::CollectionView& collection, std::string_view doc_key,
+                  store::Record& record, Stats& stats, Operation& op) {
+  op.Tick();
+  ++stats.documents_examined;
+  if (!collection.Fetch(doc_key, record)) {
+    Fail(Code::kDataCorruptionDetected, "an index of {} has an entry for no document",
+         collection.definition().ns);
+  }
+}
+
+void PrefetchDocuments(const store::CollectionView& collection, const store::Cursor& index,
+                       int64_t count) {
+  const store::Cursor::DocKeys keys = index.DocKeysAtHand();
+  const size_t wanted = count == 0 ? keys.size() : std::min<size_t>(keys.size(), count);
+  if (wanted > 1) collection.Prefetch({keys.data(), wanted});
 }
 
 store::Access WholeScanAccess(const SharedState& shared) {

@@ -23,6 +23,7 @@ struct SharedState {
   const filter::Filter* filter = nullptr;
   size_t memory_bytes = 0;  // for remembering which documents were seen
   bool bulk = false;        // the whole result will be read
+  int64_t wanted = 0;       // how many results will be read, if that is known
   // What is read of each document, sort keys included. Set only for a scan that gains by it.
   expr::FieldSet fields{.whole_document = true};
   Reducer* reducer = nullptr;
@@ -33,6 +34,13 @@ struct SharedState {
 
 // Beyond the one that every document costs. Reading and matching take time by the byte.
 inline int64_t TicksFor(bson::View document) { return std::ssize(document.bytes()) / 4096; }
+
+// Fetches the document of an index's entry, and counts that.
+void FetchIndexed(const store::CollectionView& collection, std::string_view doc_key,
+                  store::Record& record, Stats& stats, Operation& op);
+// Before the documents of an index's next entries are fetched: `count` of them, or all if 0.
+void PrefetchDocuments(const store::CollectionView& collection, const store::Cursor& index,
+                       int64_t count);
 
 store::Access WholeScanAccess(const SharedState& shared);
 

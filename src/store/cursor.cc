@@ -22,7 +22,15 @@ constexpr uint64_t kLeastGapTombstones = 64;
 // A scan that passes many small gaps must not crowd out those that short reads rely on.
 constexpr uint64_t kLeastScannedGapTombstones = 256;
 
+// Records reuse them, with their buffers.
+constexpr size_t kMostSpareSlices = 8;
+thread_local std::vector<std::unique_ptr<rocksdb::PinnableSlice>> spare_slices;
+
 bool IsInline() { return Operation::Current() != nullptr && Operation::Current()->is_inline(); }
+
+std::string_view DocKeyOf(std::string_view key, std::string_view value) {
+  return key.substr(key.size() - Reader(value).Varint());
+}
 
 }  // namespace
 
@@ -30,8 +38,21 @@ KeyRange KeyRange::Within(std::string_view prefix) {
   return {std::string(prefix), PrefixEnd(prefix)};
 }
 
-Record::Record() : slice_(std::make_unique<rocksdb::PinnableSlice>()) {}
-Record::~Record() = default;
+Record::Record() {
+  if (spare_slices.empty()) spare_slices.push_back(std::make_unique<rocksdb::PinnableSlice>());
+  slice_ = std::move(spare_slices.back());
+  spare_slices.pop_back();
+}
+
+Record::~Record() {
+  if (!slice_ || spare_slices.size() == kMostSpareSlices ||
+      slice_->GetSelf()->capacity() > engine::ValueCache::kMaxItemBytes) {
+    return;
+  }
+  slice_->Reset();
+  spare_slices.push_back(std::move(slice_));
+}
+
 Record::Record(Record&&) noexcept = default;
 Record& Record::operator=(Record&&) noexcept = default;
 
@@ -89,6 +110,7 @@ struct Cursor::State {
     moved.SeekForPrev(edge);
     if (moved.Valid() && moved.key() == edge) moved.Prev();
   }
+  void SeekToStart() { SeekTo(forward ? begin : end); }
   void Step() const { forward ? iterator->Next() : iterator->Prev(); }
 
   const Snapshot* snapshot;
@@ -105,11 +127,14 @@ struct Cursor::State {
   std::vector<Hidden> hidden;  // An index's leftovers.
   bool uses_gaps = false;
   std::string parked_at;
+  Head head;
+  // Set while the cursor is in `head`: the entries after its own. Any iterator is at the last.
+  std::optional<Reader> ahead;
   std::unique_ptr<rocksdb::Iterator> iterator;  // Null while parked.
 };
 
-Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
-               const KeyRange& range, Direction direction, Access access, TableFilter filter)
+Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base, Direction direction,
+               Access access, TableFilter filter)
     : state_(new State{.snapshot = &snapshot,
                        .database = snapshot.database_.get(),
                        .settling = snapshot.layer_.get(),
@@ -135,14 +160,74 @@ Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
         state_->hidden.push_back({leftover.get(), &place});
     }
   }
+}
+
+Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base,
+               const KeyRange& range, Direction direction, Access access, TableFilter filter)
+    : Cursor(snapshot, family, base, direction, access, std::move(filter)) {
   Reset(range);
+}
+
+Cursor::Cursor(const Snapshot& snapshot, Prefix index, const IndexGroup& group, Direction direction)
+    : Cursor(snapshot, index.family, PrefixBytes(index) + static_cast<char>(Section::kData),
+             direction, Access::kCached, {}) {
+  State& s = *state_;
+  SetRange(KeyRange::Within(group.key));
+  // Heads hold what RocksDB does.
+  if (s.settling != nullptr || s.changes != nullptr || !s.hidden.empty()) {
+    s.SeekToStart();
+    Load();
+    return;
+  }
+  GroupHeads& heads = s.database->group_heads();
+  const GroupHeads::Group whose{s.begin, group.fields, s.forward};
+  const size_t wanted = group.wanted == 0 ? SIZE_MAX : static_cast<size_t>(group.wanted);
+  if (!heads.Get(whose, s.epoch, s.head) || !s.head.Holds(wanted)) {
+    ReadHead(wanted);
+    if (s.head.Holds(wanted)) heads.Offer(whose, s.epoch, s.head);
+  }
+  s.ahead.emplace(s.head.entries());
+  TakeFromHead();
+}
+
+void Cursor::ReadHead(size_t wanted) {
+  State& s = *state_;
+  s.head.Start(s.epoch, wanted);
+  for (s.SeekToStart();; s.Step()) {
+    Load();
+    if (!valid_) return s.head.MarkWhole();
+    s.head.Add(key_, value_);
+    if (s.head.count() == wanted || s.head.IsFull()) return;
+  }
+}
+
+// False if the store must tell what comes next.
+bool Cursor::TakeFromHead() {
+  Reader& ahead = *state_->ahead;
+  if (ahead.done() && !state_->head.whole()) return false;
+  valid_ = !ahead.done();
+  if (valid_) {
+    key_ = ahead.Bytes();
+    value_ = ahead.Bytes();
+  }
+  return true;
+}
+
+Cursor::DocKeys Cursor::DocKeysAtHand() const {
+  if (!state_->ahead) return {};
+  DocKeys keys{doc_key()};
+  for (Reader ahead = *state_->ahead; !ahead.done();) {
+    const std::string_view key = ahead.Bytes();
+    keys.push_back(DocKeyOf(key, ahead.Bytes()));
+  }
+  return keys;
 }
 
 Cursor::~Cursor() = default;
 Cursor::Cursor(Cursor&&) noexcept = default;
 Cursor& Cursor::operator=(Cursor&&) noexcept = default;
 
-void Cursor::Reset(const KeyRange& range) {
+void Cursor::SetRange(const KeyRange& range) {
   State& s = *state_;
   s.begin.resize(s.base_size);
   if (range.end.empty()) {
@@ -153,9 +238,14 @@ void Cursor::Reset(const KeyRange& range) {
   s.begin.append(range.begin);
   s.lower = s.begin;
   s.upper = s.end;
+}
+
+void Cursor::Reset(const KeyRange& range) {
+  SetRange(range);
   valid_ = false;
-  if (s.Empty()) return;
-  s.SeekTo(s.forward ? s.begin : s.end);
+  state_->ahead.reset();
+  if (state_->Empty()) return;
+  state_->SeekToStart();
   Load();
 }
 
@@ -163,6 +253,7 @@ void Cursor::Seek(std::string_view key) {
   State& s = *state_;
   const std::string full = s.begin.substr(0, s.base_size).append(key);
   valid_ = false;
+  s.ahead.reset();
   if (s.Empty() || (s.forward ? full >= s.end : full <= s.begin)) return;
   s.SeekTo(std::clamp(full, s.begin, s.end));
   Load();
@@ -171,6 +262,11 @@ void Cursor::Seek(std::string_view key) {
 void Cursor::Next() {
   CHECK(valid_);
   State& s = *state_;
+  if (s.ahead) {
+    if (TakeFromHead()) return;
+    s.ahead.reset();
+    s.parked_at = key_;
+  }
   if (s.OutgrewLimit()) Park();
   if (!s.iterator) {
     // Backward, Seek already excludes its key.
@@ -184,7 +280,7 @@ void Cursor::Next() {
 void Cursor::Park() {
   if (!state_->iterator) return;
   if (valid_) state_->parked_at = key_;
-  key_ = value_ = {};
+  if (!state_->ahead) key_ = value_ = {};
   state_->iterator.reset();
 }
 
@@ -206,9 +302,7 @@ void Cursor::Load() {
   value_ = iterator.value().ToStringView();
 }
 
-std::string_view Cursor::doc_key() const {
-  return key_.substr(key_.size() - Reader(value_).Varint());
-}
+std::string_view Cursor::doc_key() const { return DocKeyOf(key_, value_); }
 
 std::string_view Cursor::hint() const {
   Reader reader(value_);

@@ -4,6 +4,8 @@
 // Cursors and records must not outlive their snapshot. They may move between threads.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -41,6 +43,13 @@ enum class Direction : uint8_t { kForward, kBackward };
 // seeks, but it reads ahead only once its reads follow each other.
 enum class Access : uint8_t { kCached, kBulk, kSparse };
 
+// The entries of an index whose first `fields` fields have this key.
+struct IndexGroup {
+  std::string_view key;
+  size_t fields = 0;
+  int64_t wanted = 0;  // How many of them will be read, or 0 for all.
+};
+
 // One fetched value, uncopied. Reusable; each fetch ends the last one's views.
 class Record {
  public:
@@ -67,6 +76,8 @@ class Cursor {
   // that `filter`, if given, rejects.
   Cursor(const Snapshot& snapshot, Family family, std::string_view base, const KeyRange& range,
          Direction direction, Access access, TableFilter filter = {});
+  // Over a group of an index that is complete. See GroupHeads.
+  Cursor(const Snapshot& snapshot, Prefix index, const IndexGroup& group, Direction direction);
   ~Cursor();
   Cursor(Cursor&&) noexcept;
   Cursor& operator=(Cursor&&) noexcept;
@@ -91,10 +102,19 @@ class Cursor {
   std::string_view index_key() const { return key_.substr(0, key_.size() - doc_key().size()); }
   std::string_view doc_key() const;
   std::string_view hint() const;
+  // Of this entry and the next ones, as far as the cursor has read ahead. Often none.
+  using DocKeys = absl::InlinedVector<std::string_view, 16>;
+  DocKeys DocKeysAtHand() const;
 
  private:
   struct State;
 
+  Cursor(const Snapshot& snapshot, Family family, std::string_view base, Direction direction,
+         Access access, TableFilter filter);
+
+  void SetRange(const KeyRange& range);
+  void ReadHead(size_t wanted);
+  bool TakeFromHead();
   void Load();
 
   std::unique_ptr<State> state_;

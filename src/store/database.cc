@@ -29,6 +29,7 @@ namespace {
 
 constexpr uint64_t kMemtableEntryBytes = 32;  // Besides its key and value.
 constexpr uint64_t kLargeCompactionBytes = uint64_t{2} << 30;
+constexpr uint64_t kValueBytesPerHeadByte = 32;
 constexpr size_t kMemtablesToPace = 3;
 constexpr std::chrono::seconds kLongestPace{1};  // Less than a leader may stand still.
 constexpr double kSlowDiskBytes =
@@ -137,7 +138,7 @@ class Database::CacheUpdater : public rocksdb::WriteBatch::Handler {
     const auto family = static_cast<Family>(family_id);
     const std::string_view key = slice.ToStringView();
     if (CachesValues(family)) cached_.push_back({key, value});
-    database_.NoteKey(family, key, value.has_value());
+    database_.NoteKey(family, key, value);
     return rocksdb::Status::OK();
   }
 
@@ -158,7 +159,9 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
       guarded_env_(rocksdb::NewCompositeEnv(std::make_shared<engine::CompactionRoom>(
           engine::WithReserve(std::make_shared<engine::KeepAfterFailure>(env_, stopped_), *ledger_),
           *ledger_))),
-      values_(tuning.value_cache_bytes) {
+      values_(tuning.value_cache_bytes),
+      group_heads_(
+          std::make_unique<GroupHeads>(tuning.least_value_bytes / kValueBytesPerHeadByte)) {
   if (tuning.value_cache_bytes > tuning.least_value_bytes) {
     cache_keeper_ = engine::KeepCache(*scheduler_, values_, tuning.least_value_bytes);
   }
@@ -297,11 +300,12 @@ bool Database::Get(Family family, std::string_view key, const rocksdb::Snapshot*
 void Database::NoteWrite(Family family, std::string_view key,
                          std::optional<std::string_view> value) {
   if (CachesValues(family)) values_.Write(key, epoch_ + 1, value);
-  NoteKey(family, key, value.has_value());
+  NoteKey(family, key, value);
 }
 
-void Database::NoteKey(Family family, std::string_view key, bool put) {
-  if (HasPrefixes(family)) put ? gaps_->NotePut(key, epoch_ + 1) : gaps_->NoteDelete(key);
+void Database::NoteKey(Family family, std::string_view key, std::optional<std::string_view> value) {
+  if (family == Family::kIndexes) group_heads_->Write(key, value, epoch_ + 1);
+  if (HasPrefixes(family)) value ? gaps_->NotePut(key, epoch_ + 1) : gaps_->NoteDelete(key);
   if (layer_) layer_->Retire(family, key, epoch_ + 1);
 }
 
@@ -334,7 +338,7 @@ void Database::EndStep(rocksdb::WriteBatch& batch, Position position) {
   Write(batch);
   ClaimRoomToFlush();
   last_ = {ticket, position};
-  ++epoch_;
+  group_heads_->EndStep(++epoch_);
 }
 
 void Database::SetLayer(std::shared_ptr<Layer> layer) {

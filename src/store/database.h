@@ -28,6 +28,7 @@
 #include "store/column_files.h"
 #include "store/cursor.h"
 #include "store/gaps.h"
+#include "store/group_heads.h"
 #include "store/layer.h"
 #include "store/layout.h"
 #include "store/tuning.h"
@@ -120,6 +121,7 @@ class Database {
   void Recheck(Family family);
 
   Gaps& gaps() const { return *gaps_; }
+  GroupHeads& group_heads() const { return *group_heads_; }
 
   void Stop(const Error& error);
   bool stopped() const { return stopped_; }
@@ -138,7 +140,7 @@ class Database {
 
   void Close();
   // Every put and delete must pass here before a snapshot can show it.
-  void NoteKey(Family family, std::string_view key, bool put);
+  void NoteKey(Family family, std::string_view key, std::optional<std::string_view> value);
   void WriteToMemtables(rocksdb::WriteBatch& batch);
   void RecheckPinned(const rocksdb::SstFileMetaData& table) const;
   void WatchStalls();
@@ -163,6 +165,7 @@ class Database {
   std::array<engine::FamilyPinner, kFamilyCount> pinners_;
 
   engine::ValueCache values_;
+  const std::unique_ptr<GroupHeads> group_heads_;
   const std::unique_ptr<Gaps> gaps_ = std::make_unique<Gaps>();
   std::unique_ptr<runtime::Periodic> cache_keeper_;
   std::vector<rocksdb::ColumnFamilyHandle*>

@@ -60,6 +60,11 @@ std::optional<std::string> ReadRecord(const Database& database, std::string_view
 
 }  // namespace
 
+uint64_t CollectionSchema::NewVersion() {
+  static std::atomic<uint64_t> last = 0;
+  return ++last;
+}
+
 CollectionSchema::CollectionSchema(std::shared_ptr<const catalog::Collection> definition_in,
                                    Layout layout_in, const Database& database,
                                    const CollectionSchema* earlier, const MultikeyBits& added)

@@ -27,6 +27,10 @@ struct CollectionSchema {
   std::vector<BoundTarget> targets;
   std::vector<IndexView> complete;
   std::vector<IndexView> ready;
+  uint64_t version = NewVersion();  // See CollectionView::version.
+
+ private:
+  static uint64_t NewVersion();
 };
 
 // How the catalog is stored. A change is written as parts, but a copy of the store needs the whole

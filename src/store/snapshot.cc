@@ -1,6 +1,6 @@
 #include "store/snapshot.h"
 
-#include <absl/container/inlined_vector.h>
+#include <absl/container/fixed_array.h>
 
 #include <algorithm>
 #include <array>
@@ -13,7 +13,9 @@ namespace underway::store {
 namespace {
 
 std::string SectionBase(Prefix prefix, Section section) {
-  return PrefixBytes(prefix) + static_cast<char>(section);
+  std::string base(kPrefixBytes + 1, static_cast<char>(section));
+  StoreAt(base.data(), __builtin_bswap32(prefix.id));
+  return base;
 }
 
 Cursor ScanData(const Snapshot& snapshot, Prefix prefix, const KeyRange& range, Direction direction,
@@ -29,6 +31,7 @@ Prefix IdsPrefix(const Layout& layout) {
 }  // namespace
 
 const catalog::Collection& CollectionView::definition() const { return *schema_->definition; }
+uint64_t CollectionView::version() const { return schema_->version; }
 const Layout& CollectionView::layout() const { return schema_->layout; }
 std::span<const BoundTarget> CollectionView::targets() const { return schema_->targets; }
 std::span<const IndexView> CollectionView::ReadyIndexes() const { return schema_->ready; }
@@ -54,6 +57,11 @@ bool CollectionView::Fetch(std::string_view doc_key, Record& record, Access acce
   const Prefix prefix = layout().live.documents().prefix;
   return snapshot_->Read(prefix.family, SectionBase(prefix, Section::kData), doc_key, record,
                          access);
+}
+
+void CollectionView::Prefetch(std::span<const std::string_view> doc_keys) const {
+  snapshot_->database_->values().PrefetchValues(
+      SectionBase(layout().live.documents().prefix, Section::kData), doc_keys);
 }
 
 Cursor CollectionView::ScanDocuments(const KeyRange& range, Direction direction,
@@ -269,8 +277,8 @@ uint64_t Snapshot::StoredBytes(Prefix prefix, const KeyRange& range) const {
 bool Snapshot::Read(Family family, std::string_view base, std::string_view key, Record& record,
                     Access access) const {
   // Copied first: `key` may borrow from `record`.
-  absl::InlinedVector<char, 128> full(base.begin(), base.end());
-  full.insert(full.end(), key.begin(), key.end());
+  absl::FixedArray<char, 128> full(base.size() + key.size());
+  CopyBytes(CopyBytes(full.data(), base), key);
   for (const Layer* layer : {changes_.get(), layer_.get()}) {
     const auto* item = layer ? layer->Find(family, {full.data(), full.size()}, epoch_) : nullptr;
     if (item == nullptr) continue;

@@ -70,12 +70,16 @@ class CollectionView {
   const catalog::Collection& definition() const;
   // This member's, which differs from the catalog's until a migration switches.
   const catalog::Format& format() const { return layout().live.format; }
+  // Views of one version, in this process, have the same definition, layout and IndexViews.
+  uint64_t version() const;
   int64_t count() const { return totals_.count; }
   int64_t bytes() const { return totals_.bytes; }
 
   // `id_key` is bson::Key of the `_id`.
   bool FindById(std::string_view id_key, Record& record) const;
   bool Fetch(std::string_view doc_key, Record& record, Access access = Access::kCached) const;
+  // Makes the fetches of these documents, which follow at once, wait for memory together.
+  void Prefetch(std::span<const std::string_view> doc_keys) const;
   // By document key: see DocumentKey.
   Cursor ScanDocuments(const KeyRange& range = {}, Direction direction = Direction::kForward,
                        Access access = Access::kCached) const;
@@ -92,6 +96,11 @@ class CollectionView {
   Cursor ScanIndex(const IndexView& index, const KeyRange& range = {},
                    Direction direction = Direction::kForward,
                    Access access = Access::kCached) const;
+  // The index must be ready. Much faster than ScanIndex for a few entries that are read often.
+  Cursor ScanIndexGroup(const IndexView& index, const IndexGroup& group,
+                        Direction direction) const {
+    return {*snapshot_, index.prefix, group, direction};
+  }
   // The documents that the index cannot hold. key() is the document key, value() one byte: why.
   Cursor ScanUnindexable(const IndexView& index) const;
 
