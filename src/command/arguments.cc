@@ -57,6 +57,7 @@ void Arguments::Add(std::string_view owner, const bson::Element& field,
       Fail(kDuplicateField, "field '{}.{}' is given twice", owner, field.name);
     }
     fields_.push_back(field);
+    present_ |= BitOf(field.name);
     return;
   }
   for (const auto& [name, feature] : kLacking) {
@@ -67,9 +68,16 @@ void Arguments::Add(std::string_view owner, const bson::Element& field,
   Fail(kUnknownField, "field '{}.{}' is unknown or not supported", owner, field.name);
 }
 
-std::optional<int64_t> Arguments::Count(std::string_view name) const {
-  const std::optional<int64_t> count = Optional(name, bson::ToInteger);
-  if (count && *count < 0) Fail(kNegativeValue, "field '{}' must not be negative", name);
+bson::Element Arguments::Find(std::string_view name) const {
+  for (const bson::Element& field : fields_) {
+    if (field.name == name) return field;
+  }
+  return {name, {}};
+}
+
+int64_t Arguments::ToCount(const bson::Element& field) {
+  const int64_t count = bson::ToInteger(field);
+  if (count < 0) Fail(kNegativeValue, "field '{}' must not be negative", field.name);
   return count;
 }
 

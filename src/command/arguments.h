@@ -30,17 +30,15 @@ class Arguments {
            std::span<const std::string_view> known);
 
   // For bson::ToString and its like, which refuse a missing field.
-  bson::Element operator[](std::string_view name) const {
-    for (const bson::Element& field : fields_) {
-      if (field.name == name) return field;
-    }
-    return {name, {}};
+  [[gnu::always_inline]] bson::Element operator[](std::string_view name) const {
+    return (present_ & BitOf(name)) != 0 ? Find(name) : bson::Element{name, {}};
   }
   // Null counts as absent, here and below.
   bool Has(std::string_view name) const { return !(*this)[name].value.IsNullish(); }
 
   template <class T>
-  std::optional<T> Optional(std::string_view name, T (*convert)(const bson::Element&)) const {
+  [[gnu::always_inline]] std::optional<T> Optional(std::string_view name,
+                                                   T (*convert)(const bson::Element&)) const {
     const bson::Element field = (*this)[name];
     return field.value.IsNullish() ? std::nullopt : std::optional(convert(field));
   }
@@ -55,12 +53,21 @@ class Arguments {
     return Optional(name, bson::ToArray).value_or(bson::View());
   }
   // A whole number that is not negative.
-  std::optional<int64_t> Count(std::string_view name) const;
+  std::optional<int64_t> Count(std::string_view name) const { return Optional(name, ToCount); }
   // `hint`: missing, or an index's name or key.
   bson::Value Hint() const;
 
  private:
-  absl::InlinedVector<bson::Element, 8> fields_;
+  // Most names that are asked for are constants, and absent. This tells most of those at once.
+  static constexpr uint64_t BitOf(std::string_view name) {
+    return name.empty() ? 1
+                        : uint64_t{1} << (name.size() + 3 * name.front() + 5 * name.back()) % 64;
+  }
+  static int64_t ToCount(const bson::Element& field);
+  bson::Element Find(std::string_view name) const;
+
+  uint64_t present_ = 0;
+  absl::InlinedVector<bson::Element, 6> fields_;
 };
 
 }  // namespace underway::command

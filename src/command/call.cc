@@ -84,7 +84,7 @@ void Call::Begin(std::string_view message) {
 
 void Call::Parse(std::string_view message) {
   try {
-    request_ = Request::Parse(wire::ParseMessage(message));
+    request_.Parse(wire::ParseAroundBody(message));
   } catch (const Error&) {
     wire::Skimmer skimmer(kTransactionFields);
     skimmer.Feed(message);
@@ -269,7 +269,9 @@ void Call::WakeAt(Deadline when, Step step) {
 }
 
 void Call::Run(const Step& step) {
+  stepping_ = true;
   std::optional<Error> error = Attempt(step);
+  stepping_ = false;
   if (error || !waiting_) return Finish(std::move(error));
   if (!pooled_) snapshot_.reset();
 }

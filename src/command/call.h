@@ -108,9 +108,18 @@ class Call : public std::enable_shared_from_this<Call> {
   template <class T, class Next>
   std::function<void(T)> Await(Next next) {
     return [self = shared_from_this(), wait = Park(), next = std::move(next)](T value) {
-      self->loop_.Post([self, wait, next, value = std::move(value)]() mutable {
-        self->Resume(wait, [&](Call& call) { next(call, std::move(value)); });
-      });
+      self->PostResume(wait, next, std::move(value));
+    };
+  }
+  // The same for a result that comes with no lock held, and whose giver then ends. On the
+  // connection's thread, `next` runs at once.
+  template <class T, class Next>
+  std::function<void(T)> AwaitEnd(Next next) {
+    return [self = shared_from_this(), wait = Park(), next = std::move(next)](T value) {
+      if (!self->loop_.OnThisThread() || self->stepping_) {
+        return self->PostResume(wait, next, std::move(value));
+      }
+      self->Resume(wait, [&](Call& call) { next(call, std::move(value)); });
     };
   }
   // The same for a Done, whose error becomes the reply.
@@ -152,6 +161,11 @@ class Call : public std::enable_shared_from_this<Call> {
   void SetAlarm(Deadline when, Step step);
   void EndWait();
   void Resume(uint64_t wait, const Step& step);
+  void PostResume(uint64_t wait, const auto& next, auto value) {
+    loop_.Post([self = shared_from_this(), wait, next, value = std::move(value)]() mutable {
+      self->Resume(wait, [&](Call& call) { next(call, std::move(value)); });
+    });
+  }
   void Abandon(uint64_t wait);
   bool TakesEffect() const;
   void StartReply(std::string buffer);
@@ -180,6 +194,7 @@ class Call : public std::enable_shared_from_this<Call> {
   uint64_t wait_ = 0;  // Counts the waits that have ended, so that a late result is recognized.
   std::optional<ListedCalls::iterator> listing_;
   bool waiting_ = false;
+  bool stepping_ = false;  // On the connection's thread.
   bool pooled_ = false;
   bool streaming_ = false;
   bool hangs_up_ = false;

@@ -1,5 +1,6 @@
 #include "command/reads.h"
 
+#include "base/short_bytes.h"
 #include "command/batches.h"
 #include "command/counters.h"
 #include "command/mirroring.h"
@@ -24,7 +25,7 @@ void Find(Call& call) {
   std::unique_ptr<query::Stream> results =
       HasIdRange(arguments) ? OpenIdRange(call, ns) : OpenSystemQuery(call, ns);
   if (IsOnView(call, ns)) results = OpenViewQuery(call, call.request());
-  if (!results) results = std::make_unique<OpenQuery>(call, call.request(), arguments);
+  if (!results) results = std::make_unique<OpenQuery>(call, call.request(), arguments, ns);
   ReplyWithCursor(call, ns, std::move(results),
                   {.size = arguments.Count("batchSize"),
                    .only = arguments.Flag("singleBatch"),
@@ -75,30 +76,39 @@ bson::View EitherDocument(const Arguments& arguments,
   return {};
 }
 
-// Leaves an empty one unallocated.
-bson::Document Copy(bson::View view) {
-  return view.empty() ? bson::Document() : bson::Document(view);
-}
-
 }  // namespace
 
-OpenQuery::OpenQuery(Call& call, const Request& request, const Arguments& arguments)
-    : filter_bytes_(Copy(EitherDocument(arguments, {"filter", "query", "q"}))),
-      sort_(Copy(arguments.Document("sort"))),
-      projection_bytes_(Copy(arguments.Document("projection"))),
-      hint_(arguments.Hint()) {
+void OpenQuery::Keep(std::initializer_list<bson::View*> documents) {
+  for (const bson::View* document : documents) kept_bytes_ += document->bytes().size();
+  if (kept_bytes_ > short_bytes_.size()) {
+    long_bytes_ = std::make_unique_for_overwrite<char[]>(kept_bytes_);
+  }
+  char* next = long_bytes_ ? long_bytes_.get() : short_bytes_.data();
+  for (bson::View* document : documents) {
+    const char* const copy = std::exchange(next, CopyBytes(next, document->bytes()));
+    *document = bson::View({copy, next});
+  }
+}
+
+OpenQuery::OpenQuery(Call& call, const Request& request, const Arguments& arguments,
+                     std::string_view ns)
+    : hint_(arguments.Hint()) {
+  bson::View filter = EitherDocument(arguments, {"filter", "query", "q"});
+  bson::View sort = arguments.Document("sort");
+  bson::View projection = arguments.Document("projection");
   call.op().Tick(request.body.bytes().size() / kQueryBytesPerTick);
+  Keep({&filter, &sort, &projection});
   const expr::Variables variables = VariablesOf(request.arguments);
-  filter_ = filter::Filter::Parse(filter_bytes_, variables);
+  filter_ = filter::Filter::Parse(filter, variables);
   query::Query query{
       .filter = &filter_,
-      .sort = sort_,
+      .sort = sort,
       .hint = hint_,
       .skip = arguments.Count("skip").value_or(0),
       .limit = LimitOf(request, arguments),
       .sort_options = call.service().SortOptions(arguments.Flag("allowDiskUse", true))};
-  if (!projection_bytes_.empty()) {
-    projection_ = project::Projection::ForFind(projection_bytes_, &filter_, variables);
+  if (!projection.empty()) {
+    projection_ = project::Projection::ForFind(projection, &filter_, variables);
     if (!projection_->AddFields(fields_)) query.fields = &fields_;
   } else if (request.command->name == "count") {
     query.fields = &fields_;
@@ -108,7 +118,7 @@ OpenQuery::OpenQuery(Call& call, const Request& request, const Arguments& argume
     fields_.AddPath(query.first_of_each);
     query.fields = &fields_;
   }
-  plan_ = query::Open(call.snapshot(), request.Namespace(), query);
+  plan_ = query::Open(call.snapshot(), ns, query);
 }
 
 std::optional<bson::View> OpenQuery::Next(Operation& op) {
@@ -120,8 +130,7 @@ std::optional<bson::View> OpenQuery::Next(Operation& op) {
 
 size_t OpenQuery::Park() {
   projected_ = {};
-  return plan_->Park() +
-         kParsedSizeFactor * (filter_bytes_.bytes().size() + projection_bytes_.bytes().size());
+  return plan_->Park() + kParsedSizeFactor * kept_bytes_;
 }
 
 bson::Document Project(const project::Projection& projection, bson::View document, Operation& op) {

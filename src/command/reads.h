@@ -1,6 +1,7 @@
 // The reads, opened but not yet run: each command runs its own, and `explain` describes it.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <optional>
 
@@ -17,16 +18,21 @@ class OpenQuery : public query::Stream {
  public:
   // For `find`, `count`, `distinct` and `findAndModify`, whose fields `arguments` holds, and for a
   // statement of `update` or `delete`.
-  OpenQuery(Call& call, const Request& request, const Arguments& arguments);
+  OpenQuery(Call& call, const Request& request, const Arguments& arguments)
+      : OpenQuery(call, request, arguments, request.Namespace()) {}
+  OpenQuery(Call& call, const Request& request, const Arguments& arguments, std::string_view ns);
 
   std::optional<bson::View> Next(Operation& op) override;
   size_t Park() override;
   query::Plan& plan() { return *plan_; }
 
  private:
-  bson::Document filter_bytes_;
-  bson::Document sort_;
-  bson::Document projection_bytes_;
+  // Copies them, and points them to their copies.
+  void Keep(std::initializer_list<bson::View*> documents);
+
+  std::array<char, 96> short_bytes_;
+  std::unique_ptr<char[]> long_bytes_;
+  size_t kept_bytes_ = 0;
   bson::OwnedValue hint_;
   filter::Filter filter_;
   std::optional<project::Projection> projection_;

@@ -7,7 +7,10 @@
 
 #include "auth/user.h"
 #include "base/error.h"
+#include "base/short_bytes.h"
 #include "bson/compare.h"
+#include "bson/validate.h"
+#include "command/trailers.h"
 
 namespace underway::command {
 namespace {
@@ -165,17 +168,37 @@ bool EndsTransaction(std::string_view name) {
   return name == "commitTransaction" || name == "abortTransaction";
 }
 
-Request ParseBody(View body) {
-  const std::string_view name = body.front().name;
-  Request request{
-      .command = FindCommand(name), .body = body, .ends_transaction = EndsTransaction(name)};
+// Validates the body as it goes.
+void ParseFields(View body, Request& request) {
+  std::string_view rest = bson::UncheckedFieldsOf(body.bytes());
+  const std::string_view name = rest.empty() ? "" : bson::TakeValidField(rest).name;
+  request.command = FindCommand(name);
+  request.body = body;
+  request.ends_transaction = EndsTransaction(name);
   if (request.command == nullptr) Fail(Code::kCommandNotFound, "no such command: '{}'", name);
   const Command& command = *request.command;
-  for (auto field = ++body.begin(); field != body.end(); ++field) {
-    if (ParseCommonField(*field, request) || (command.traits & kOwnFields) != 0) continue;
-    request.arguments.Add(command.name, *field, command.fields);
+  std::string_view trailer;  // From the first common field on.
+  bool mixed = false;
+  while (!rest.empty()) {
+    if (trailer.empty() && RecallTrailer(rest, request)) return;
+    const std::string_view from_here = rest;
+    const Element field = bson::TakeValidField(rest);
+    if (ParseCommonField(field, request)) {
+      if (trailer.empty()) trailer = from_here;
+      continue;
+    }
+    mixed = !trailer.empty();
+    if ((command.traits & kOwnFields) == 0)
+      request.arguments.Add(command.name, field, command.fields);
   }
-  return request;
+  if (!trailer.empty() && !mixed) RememberTrailer(trailer, request);
+}
+
+void ParseBody(View body, Request& request) try {
+  ParseFields(body, request);
+} catch (const Error&) {
+  bson::Validate(body.bytes());  // That error comes first.
+  throw;
 }
 
 void CheckTransactionFields(const Request& request) {
@@ -218,43 +241,45 @@ void GatherBatch(std::vector<wire::Sequence> sequences, Request& request) {
 
 }  // namespace
 
-Request Request::Parse(wire::Message message) {
-  Request request = ParseBody(message.body);
-  const Command& command = *request.command;
+void Request::Parse(wire::Message message) {
+  ParseBody(message.body, *this);
   if (!message.legacy_database.empty()) {
-    if ((command.traits & kByQuery) == 0) Unsupported(fmt::format("OP_QUERY for {}", command.name));
-    request.database = message.legacy_database;
+    if ((command->traits & kByQuery) == 0)
+      Unsupported(fmt::format("OP_QUERY for {}", command->name));
+    database = message.legacy_database;
   }
-  if (request.database.data() == nullptr) Fail(kMissingDatabase, "the command lacks $db");
-  CheckDatabaseName(request.database);
-  if ((command.traits & kOnAdmin) != 0 && request.database != auth::kAdminDatabase) {
-    Fail(Code::kUnauthorized, "{} may only be run against the admin database", command.name);
+  if (database.data() == nullptr) Fail(kMissingDatabase, "the command lacks $db");
+  CheckDatabaseName(database);
+  if ((command->traits & kOnAdmin) != 0 && database != auth::kAdminDatabase) {
+    Fail(Code::kUnauthorized, "{} may only be run against the admin database", command->name);
   }
-  if (request.txn_number) {
-    if (command.kind != Kind::kWrite && !request.in_transaction)
-      Fail(kNotRetryable, "{} takes no txnNumber", command.name);
-    if (request.session.empty() || *request.txn_number < 0) {
+  if (txn_number) {
+    if (command->kind != Kind::kWrite && !in_transaction)
+      Fail(kNotRetryable, "{} takes no txnNumber", command->name);
+    if (session.empty() || *txn_number < 0) {
       Fail(Code::kInvalidOptions, "txnNumber needs an lsid, and must not be negative");
     }
   }
-  CheckTransactionFields(request);
-  GatherBatch(std::move(message.sequences), request);
-  return request;
+  CheckTransactionFields(*this);
+  GatherBatch(std::move(message.sequences), *this);
 }
 
 Request Request::Unread(std::string_view name, View fields) try {
   if (fields["autocommit"].missing()) return {};
-  return {.session = ToSessionId(Field(fields, "lsid")),
-          .txn_number = ToInteger(Field(fields, "txnNumber")),
-          .in_transaction = true,
-          .starts_transaction = !fields["startTransaction"].missing(),
-          .ends_transaction = EndsTransaction(name)};
+  Request request;
+  request.session = ToSessionId(Field(fields, "lsid"));
+  request.txn_number = ToInteger(Field(fields, "txnNumber"));
+  request.in_transaction = true;
+  request.starts_transaction = !fields["startTransaction"].missing();
+  request.ends_transaction = EndsTransaction(name);
+  return request;
 } catch (const Error&) {
   return {};
 }
 
 Request Request::Inner(View wrapped) const {
-  Request inner = ParseBody(wrapped);
+  Request inner;
+  ParseBody(wrapped, inner);
   if (!inner.database.empty() && inner.database != database) {
     Fail(Code::kInvalidNamespace, "the inner command names another database");
   }
@@ -276,9 +301,8 @@ std::string Request::NamespaceOf(std::string_view collection) const {
       Unsupported(fmt::format("{} on admin.{} (use usersInfo)", command->name, collection));
     }
   }
-  std::string ns;
-  ns.reserve(database.size() + 1 + collection.size());
-  ns.append(database).append(1, '.').append(collection);
+  std::string ns(database.size() + 1 + collection.size(), '.');
+  CopyBytes(CopyBytes(ns.data(), database) + 1, collection);
   return ns;
 }
 
@@ -314,7 +338,8 @@ bool IsText(std::string_view text) {
 }
 
 bool IsName(std::string_view name) {
-  return !name.empty() && bson_utf8_validate(name.data(), name.size(), false);
+  const bool ascii = std::ranges::all_of(name, [](int8_t byte) { return byte > 0; });
+  return !name.empty() && (ascii || bson_utf8_validate(name.data(), name.size(), false));
 }
 
 void CheckText(const Element& field) {
@@ -334,7 +359,8 @@ void CheckDatabaseName(std::string_view name) {
 }
 
 bool IsCommonField(const Element& field, const Command& command) {
-  Request scratch{.command = &command};
+  Request scratch;
+  scratch.command = &command;
   return ParseCommonField(field, scratch);
 }
 

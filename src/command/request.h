@@ -25,31 +25,15 @@ enum class ReadPreference { kPrimary, kPrimaryPreferred, kAnyMember };
 inline constexpr std::string_view kTransactionFields[] = {"lsid", "txnNumber", "autocommit",
                                                           "startTransaction"};
 
-struct Request {
-  static Request Parse(wire::Message message);
-  // For a message that was not read or not understood: only its place in a transaction, if it has
-  // one. It has no command, and borrows `fields`, which are of kTransactionFields.
-  static Request Unread(std::string_view name, bson::View fields);
-  // A command wrapped in this one, as `explain` wraps them.
-  Request Inner(bson::View wrapped) const;
-
-  // "database.collection", where the command's first field names the collection.
-  std::string Namespace() const { return NamespaceOf(bson::ToString(body.front())); }
-  std::string NamespaceOf(std::string_view collection) const;
-
-  const Command* command = nullptr;
-  bson::View body;
+// What the fields that any command may carry say. See also trailers.h.
+struct CommonFields {
   std::string_view database;
-  Arguments arguments;
-  std::vector<bson::View> batch;  // The documents of Command::batch, however they travelled.
-
   bson::Value comment;
   std::string_view session;  // The UUID of `lsid`, or empty.
   std::optional<int64_t> txn_number;
   bool in_transaction = false;
   bool starts_transaction = false;
-  bool ends_transaction = false;  // It is commitTransaction or abortTransaction.
-  int64_t max_time_ms = 0;        // 0 for none.
+  int64_t max_time_ms = 0;  // 0 for none.
 
   ReadPreference read_preference = ReadPreference::kPrimary;
   bool linearizable = false;
@@ -63,6 +47,26 @@ struct Request {
 
   int64_t write_members = 0;  // A numeric `w`. Every write waits for a majority besides.
   int64_t write_timeout_ms = 0;
+};
+
+struct Request : CommonFields {
+  // Fills a new request. The body need not be valid.
+  void Parse(wire::Message message);
+  // For a message that was not read or not understood: only its place in a transaction, if it has
+  // one. It has no command, and borrows `fields`, which are of kTransactionFields.
+  static Request Unread(std::string_view name, bson::View fields);
+  // A command wrapped in this one, as `explain` wraps them.
+  Request Inner(bson::View wrapped) const;
+
+  // "database.collection", where the command's first field names the collection.
+  std::string Namespace() const { return NamespaceOf(bson::ToString(body.front())); }
+  std::string NamespaceOf(std::string_view collection) const;
+
+  const Command* command = nullptr;
+  bson::View body;
+  Arguments arguments;
+  std::vector<bson::View> batch;  // The documents of Command::batch, however they travelled.
+  bool ends_transaction = false;  // It is commitTransaction or abortTransaction.
 };
 
 // Whether it is UTF-8, in which a zero byte may occur.

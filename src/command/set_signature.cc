@@ -33,6 +33,7 @@ SetSignature::SetSignature(const replica::Status& status)
 }
 
 bool SetSignature::IsOfOtherSet(bson::View signature) const {
+  if (signature.bytes() == document_.bytes()) return false;
   // Releases before 0.5 sign with zeros.
   const int64_t set_hash = bson::Optional(signature, "keyId", bson::ToInteger).value_or(0);
   if (set_hash == 0 || set_hash == set_hash_ || set_hash == former_set_hash_ || set_hash_ == 0)

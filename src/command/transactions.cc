@@ -4,6 +4,7 @@
 #include <set>
 
 #include "apply/applier.h"
+#include "base/joined.h"
 #include "command/admission.h"
 #include "command/service.h"
 #include "command/users.h"
@@ -190,7 +191,7 @@ void ReadAtNewSnapshot(Call& call) {
 
 write::Retry TransactionOf(const Call& call) {
   const Request& request = call.request();
-  return {std::string(request.session).append(call.owner()), *request.txn_number,
+  return {Joined(request.session, call.owner()), *request.txn_number,
           std::string(request.in_transaction ? call.owner() : ""),
           call.client().driver.asynchronous};
 }

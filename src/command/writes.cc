@@ -94,7 +94,7 @@ bool BypassesValidator(Call& call) {
 using Results = std::vector<write::StatementResult>;
 
 // Throws unless the outcome has results. Each statement that was due, and cut off, gets the error.
-Results TakeResults(Call& call, write::Outcome outcome) {
+Results TakeResults(Call& call, write::Outcome&& outcome) {
   call.set_may_have_effect(outcome.logged);
   if (outcome.overloaded) throw wire::OverloadError("too many writes are waiting");
   if (outcome.error) throw Error(*outcome.error);
@@ -146,7 +146,7 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
     }
     write.retry = TransactionOf(call);
   }
-  auto done = call.Await<write::Outcome>([describe](Call& call, write::Outcome outcome) {
+  auto done = call.AwaitEnd<write::Outcome>([describe](Call& call, write::Outcome&& outcome) {
     if (call.request().in_transaction) call.Reauthorize();  // No sequencer has judged it.
     if (!outcome.error) call.set_position(outcome.position);
     const std::optional<Error> stopped = outcome.job_stopped_by;

@@ -37,14 +37,16 @@ std::string_view TakeName(std::string_view& rest) {
   return name;
 }
 
-bson::View TakeDocument(std::string_view& rest) {
+std::string_view TakeUnchecked(std::string_view& rest) {
   const std::string_view bytes = TakeSized(rest);
   if (bytes.size() > kMaxWrappedBytes) {
     Fail(Code::kBSONObjectTooLarge, "a document of {} bytes is past the limit of {}", bytes.size(),
          bson::kMaxDocumentBytes);
   }
-  return bson::Validate(bytes);
+  return bytes;
 }
+
+bson::View TakeDocument(std::string_view& rest) { return bson::Validate(TakeUnchecked(rest)); }
 
 Sequence ParseSequence(std::string_view section) {
   Take(section, 4);
@@ -68,7 +70,7 @@ Message ParseSections(std::string_view rest) {
   while (!rest.empty()) {
     const char kind = Take(rest, 1)[0];
     if (kind == kBodySection) {
-      message.body = TakeDocument(rest);
+      message.body = bson::View(TakeUnchecked(rest));
       ++bodies;
     } else if (kind == kSequenceSection && message.sequences.size() < kMaxSequences) {
       message.sequences.push_back(ParseSequence(TakeSized(rest)));
@@ -122,6 +124,12 @@ Header ParseHeader(std::string_view start) {
 }
 
 Message ParseMessage(std::string_view bytes) {
+  Message message = ParseAroundBody(bytes);
+  bson::Validate(message.body.bytes());
+  return message;
+}
+
+Message ParseAroundBody(std::string_view bytes) {
   const Header header = ParseHeader(bytes);
   if (header.length != bytes.size()) Malformed("its length is not the one in its header");
   bytes.remove_prefix(kHeaderBytes);

@@ -48,6 +48,8 @@ struct Message {
 
 // Parses one whole message. Throws Error if it is malformed.
 Message ParseMessage(std::string_view bytes);
+// The same, but the caller must validate the body.
+Message ParseAroundBody(std::string_view bytes);
 
 // The first field's name in an OP_MSG that begins with its body, or else empty. It checks nothing.
 std::string_view PeekCommandName(const Header& header, std::string_view bytes);
