@@ -14,9 +14,11 @@
 // Read by jemalloc. Caches and memtables are probed at random, so small pages miss the TLB each
 // time. Each arena rounds its memory up to huge pages, so there are few. A virtual machine can take
 // milliseconds to supply one, so freed memory is kept long enough for the next memtables. Even
-// small requests may split a large free block, such as those of cli/page_warmer.h.
+// small requests may split a large free block, such as those of cli/page_warmer.h. Requests and
+// documents take a kilobyte or two, of which the usual slabs and threads' caches hold only a few.
 extern "C" const char* const malloc_conf =
-    "thp:always,metadata_thp:auto,narenas:4,dirty_decay_ms:120000,lg_extent_max_active_fit:63";
+    "thp:always,metadata_thp:auto,narenas:4,dirty_decay_ms:120000,lg_extent_max_active_fit:63,"
+    "slab_sizes:512-2048:15";
 
 namespace {
 

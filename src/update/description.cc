@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/short_bytes.h"
 #include "filter/path.h"
 #include "update/edit_tree.h"
 
@@ -47,8 +48,10 @@ size_t SkipSameFields(View old, View now) {
   return offset;
 }
 
+bool IsContainer(Value value) { return value.is(Type::kDocument) || value.is(Type::kArray); }
+
 bool FitsInPath(std::string_view name) {
-  return !name.empty() && name[0] != '$' && name.find('.') == std::string_view::npos;
+  return !name.empty() && name[0] != '$' && std::ranges::count(name, '.') == 0;
 }
 
 bool IsNumeral(std::string_view name) {
@@ -106,7 +109,7 @@ class Differ {
     for (View::Iterator each(&old.bytes()[skipped]); each != old.end(); ++each) {
       const Element& field = *each;
       if (just_changed && From(field, old) == From(*next, now)) return true;
-      const bool kept = next != now.end() && next->name == field.name;
+      const bool kept = next != now.end() && SameBytes(next->name, field.name);
       just_changed = !kept || !next->value.Identical(field.value);
       if (just_changed && !Field(field.name, field.value, kept ? next->value : Value(), place)) {
         return false;
@@ -150,8 +153,8 @@ class Differ {
   }
 
   bool Field(std::string_view name, Value old, Value now, Place parent) {
-    return FitsInPath(name) &&
-           Part(name, !path_.empty() && IsNumeral(name), old, now, parent.Child(name));
+    const Place place = IsContainer(now) ? parent.Child(name) : Place();
+    return FitsInPath(name) && Part(name, !path_.empty() && IsNumeral(name), old, now, place);
   }
 
   bool Part(std::string_view name, bool marked, Value old, Value now, Place place) {
@@ -172,7 +175,7 @@ class Differ {
   }
 
   bool Descend(Value old, Value now, Place place) {
-    if (old.type() != now.type() || (!now.is(Type::kDocument) && !now.is(Type::kArray)) ||
+    if (old.type() != now.type() || !IsContainer(now) ||
         (by_operators_ && !place.EditsParts(old.AsView(), now.AsView()))) {
       return false;
     }

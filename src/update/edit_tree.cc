@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/short_bytes.h"
 #include "bson/builder.h"
 #include "expr/path.h"
 #include "filter/path.h"
@@ -60,9 +61,10 @@ bool SelectsElements(std::string_view part) {
 Edit* FindEdit(Edits& edits, std::string_view name) {
   constexpr size_t kMaxLinearSearch = 8;
   const auto found = edits.size() <= kMaxLinearSearch
-                         ? std::ranges::find(edits, name, &Edit::name)
+                         ? std::ranges::find_if(
+                               edits, [&](const Edit& each) { return SameBytes(each.name, name); })
                          : std::ranges::lower_bound(edits, name, NameOrder(), &Edit::name);
-  return found != edits.end() && found->name == name && !found->done ? found : nullptr;
+  return found != edits.end() && SameBytes(found->name, name) && !found->done ? found : nullptr;
 }
 
 const char* StartOf(const Element& element) { return element.name.data() - 1; }
@@ -71,8 +73,9 @@ const char* EndOf(Value value) { return value.bytes().data() + value.bytes().siz
 // Writes the edited copy of one document.
 class Rewriter {
  public:
-  Rewriter(View root, std::optional<size_t> position, bool inserting)
-      : root_(root), inserting_(inserting) {
+  Rewriter(View root, std::optional<size_t> position, bool inserting,
+           std::span<const Value> operands)
+      : root_(root), operands_(operands), inserting_(inserting) {
     if (position) position_ = std::to_string(*position);
     out_.reserve(root.bytes().size() + 64);
   }
@@ -121,8 +124,10 @@ class Rewriter {
   bool WriteModified(const EditNode& node, std::string_view name, Value old) {
     if (blocked_ && node.modifier->needs_viable_path) NotViable(node);
     const expr::Arena::Mark mark = arena_.mark();
+    const Modifier& modifier = *node.modifier;
+    const Value operand = operands_.empty() ? modifier.operand : operands_[modifier.number];
     const Value value =
-        node.modifier->apply({old, node.path, root_, inserting_, array_depth_ > 0, arena_});
+        modifier.apply({old, operand, node.path, root_, inserting_, array_depth_ > 0, arena_});
     if (value.missing()) return false;
     if (blocked_) NotViable(node);
     if (!inserting_ && node.path.starts_with('$') && !value.Identical(old)) {
@@ -285,6 +290,7 @@ class Rewriter {
   }
 
   View root_;
+  std::span<const Value> operands_;
   std::string position_;  // empty if there is none
   bool inserting_;
   bool blocked_ = false;
@@ -305,6 +311,8 @@ void CheckPath(std::string_view path, const expr::Path& parts) {
 }  // namespace
 
 bool NameOrder::operator()(std::string_view a, std::string_view b) const {
+  if (!a.empty() && !b.empty() && a[0] > '9' && b[0] > '9')
+    return a[0] != b[0] ? a[0] < b[0] : a < b;
   const std::optional<size_t> left = expr::ParseIndex(a);
   const std::optional<size_t> right = expr::ParseIndex(b);
   if (left && right) return *left < *right;
@@ -362,8 +370,9 @@ void EditTree::Split(EditNode& node, std::string_view left) {
   AddChild(node, Head(left), std::move(lower));
 }
 
-bson::Document EditTree::Apply(View old, std::optional<size_t> position, bool inserting) const {
-  return Rewriter(old, position, inserting).Run(root_);
+bson::Document EditTree::Apply(View old, std::optional<size_t> position, bool inserting,
+                               std::span<const Value> operands) const {
+  return Rewriter(old, position, inserting, operands).Run(root_);
 }
 
 }  // namespace underway::update

@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string_view>
 
 #include "base/memory_account.h"
@@ -47,8 +48,9 @@ class EditTree {
   bool has_positional() const { return has_positional_; }
   bool Uses(const filter::Filter& array_filter) const { return used_.contains(&array_filter); }
 
-  // `position` is the index that "$" stands for.
-  bson::Document Apply(bson::View old, std::optional<size_t> position, bool inserting) const;
+  // `position` is the index that "$" stands for. See Modifier for `operands`.
+  bson::Document Apply(bson::View old, std::optional<size_t> position, bool inserting,
+                       std::span<const bson::Value> operands = {}) const;
 
  private:
   EditNode& AddChild(EditNode& parent, std::string_view name, EditNode child);

@@ -18,8 +18,9 @@ using expr::Number;
 using expr::Variables;
 
 Modifier ParseSetOnInsert(const Element& field, const Variables&) {
-  return {[value = field.value](const Site& site) { return site.inserting ? value : site.old; },
-          false};
+  return {.apply = [](const Site& site) { return site.inserting ? site.operand : site.old; },
+          .needs_viable_path = false,
+          .operand = field.value};
 }
 
 template <bool kMultiply>
@@ -28,9 +29,9 @@ Modifier ParseArithmetic(const Element& field, const Variables&) {
   if (!field.value.IsNumber()) {
     Fail(Code::kTypeMismatch, "{} of '{}' takes a number", kName, field.name);
   }
-  return {[value = field.value](const Site& site) {
-    const Number operand(value);
-    if (site.old.missing()) return kMultiply ? site.arena.Make(operand * 0) : value;
+  const auto apply = [](const Site& site) {
+    const Number operand(site.operand);
+    if (site.old.missing()) return kMultiply ? site.arena.Make(operand * 0) : site.operand;
     if (!site.old.IsNumber()) {
       Fail(Code::kTypeMismatch, "cannot apply {} to '{}', whose type is {}", kName, site.path,
            bson::TypeName(site.old.type()));
@@ -43,14 +44,17 @@ Modifier ParseArithmetic(const Element& field, const Variables&) {
     // An equal result keeps a decimal's scale and a zero's sign, as on MongoDB.
     const Value made = site.arena.Make(result);
     return made.type() == site.old.type() && bson::Compare(made, site.old) == 0 ? site.old : made;
-  }};
+  };
+  return {.apply = apply, .operand = field.value};
 }
 
 template <int kSign>
 Modifier ParseExtreme(const Element& field, const Variables&) {
-  return {[value = field.value](const Site& site) {
-    return site.old.missing() || bson::Compare(value, site.old) == kSign ? value : site.old;
-  }};
+  const auto apply = [](const Site& site) {
+    const bool passes = site.old.missing() || bson::Compare(site.operand, site.old) == kSign;
+    return passes ? site.operand : site.old;
+  };
+  return {.apply = apply, .operand = field.value};
 }
 
 Value CurrentDate(const Site& site) { return site.arena.Date(CurrentMillis()); }
@@ -128,7 +132,7 @@ Modifier ParseRename(const Element& field, const Variables&) {
 }  // namespace
 
 Modifier SetTo(Value value) {
-  return {[value](const Site&) { return value; }};
+  return {.apply = [](const Site& site) { return site.operand; }, .operand = value};
 }
 
 Modifier ParseSet(const Element& field, const Variables&) { return SetTo(field.value); }
@@ -142,6 +146,16 @@ Modifier RenameSource() {
     if (!site.old.missing()) RefuseRenameInArray(site);
     return Value();
   }};
+}
+
+Value PlaceholderFor(std::string_view name, Value argument) {
+  if (name == "$set" || name == "$unset" || name == "$min" || name == "$max" ||
+      name == "$setOnInsert") {
+    return Value::Null();
+  }
+  static constexpr char kZero[sizeof(int32_t)] = {};
+  const bool arithmetic = (name == "$inc" || name == "$mul") && argument.IsNumber();
+  return arithmetic ? Value(Type::kInt32, {kZero, sizeof kZero}) : Value();
 }
 
 ModifierParser FindModifier(std::string_view name) {

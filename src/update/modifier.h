@@ -12,7 +12,8 @@ namespace underway::update {
 
 // The place that a modifier is applied to.
 struct Site {
-  bson::Value old;  // missing if there is nothing there yet
+  bson::Value old;      // missing if there is nothing there yet
+  bson::Value operand;  // see Modifier
   std::string_view path;
   bson::View root;  // before the update
   bool inserting;
@@ -27,6 +28,10 @@ struct Modifier {
   bool needs_viable_path = true;
   // Whether a description names the elements that it adds at the end, and not the whole array.
   bool appends = false;
+  // A plain operator takes its argument from the Site, so that updates which differ only in those
+  // share their modifiers. It is the update's operand with this number, or else `operand`.
+  uint32_t number = 0;
+  bson::Value operand;
 };
 
 // `field` is a path and the operator's argument for it, and is borrowed.
@@ -34,6 +39,9 @@ using ModifierParser = Modifier (*)(const bson::Element& field, const expr::Vari
 
 // Throws for an unknown operator. For $rename, gives the modifier of the new path.
 ModifierParser FindModifier(std::string_view name);
+
+// For a plain operator, an argument that parses as the given one does. Otherwise missing.
+bson::Value PlaceholderFor(std::string_view name, bson::Value argument);
 
 Modifier ParseSet(const bson::Element& field, const expr::Variables& variables);
 Modifier ParseUnset(const bson::Element& field, const expr::Variables& variables);

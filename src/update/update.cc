@@ -1,5 +1,7 @@
 #include "update/update.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <map>
 #include <variant>
@@ -7,6 +9,8 @@
 
 #include "base/error.h"
 #include "base/memory_account.h"
+#include "base/operation.h"
+#include "base/short_bytes.h"
 #include "base/types.h"
 #include "bson/compare.h"
 #include "filter/filter.h"
@@ -26,11 +30,16 @@ using Stages = std::vector<project::Projection>;
 class Program {
  public:
   MemoryCharge memory;  // A step for each filter and stage, whose own charge starts above that.
+  Document shape;       // What a shared one was parsed from.
   ArrayFilters array_filters;
   std::variant<EditTree, View, Stages> form;  // operators, a replacement or a pipeline
 };
 
 namespace {
+
+constexpr size_t kMostShapeBytes = 512;
+constexpr size_t kMostSharedOperands = 32;
+constexpr size_t kShapesPerThread = 128;
 
 bool IsIdentifier(std::string_view name) {
   return !name.empty() && std::islower(static_cast<unsigned char>(name[0])) != 0 &&
@@ -76,11 +85,13 @@ size_t FilterCount(View operators, View array_filters) {
 
 void ParseOperators(View spec, const ArrayFilters& filters, const expr::Variables& variables,
                     EditTree& tree) {
+  uint32_t count = 0;
   for (const auto& [name, fields] : spec) {
     const ModifierParser parse = FindModifier(name);
     if (!fields.is(Type::kDocument)) Fail(Code::kFailedToParse, "{} takes a document", name);
     for (const bson::Element& field : fields.AsView()) {
       Modifier modifier = parse(field, variables);
+      modifier.number = count++;
       if (name == "$rename") {
         tree.Insert(field.value.AsString(), std::move(modifier));
         modifier = RenameSource();
@@ -121,11 +132,13 @@ Document RunStages(const Stages& stages, View old) {
   return result;
 }
 
-Document Run(const Program& program, View old, std::optional<size_t> position, bool inserting) {
+Document Run(const Program& program, std::span<const Value> operands, View old,
+             std::optional<size_t> position, bool inserting) {
   Document result = std::visit(
-      Overloaded{[&](const EditTree& tree) { return tree.Apply(old, position, inserting); },
-                 [&](View replacement) { return Replace(replacement, inserting); },
-                 [&](const Stages& stages) { return RunStages(stages, old); }},
+      Overloaded{
+          [&](const EditTree& tree) { return tree.Apply(old, position, inserting, operands); },
+          [&](View replacement) { return Replace(replacement, inserting); },
+          [&](const Stages& stages) { return RunStages(stages, old); }},
       program.form);
   if (old["_id"].missing()) return result;
   return std::holds_alternative<EditTree>(program.form) ? ForEdit(std::move(result), old)
@@ -173,7 +186,56 @@ Document Seed(const filter::Filter& filter, bool only_id) {
 
 }  // namespace
 
+// Each thread parses a shape of plain operators once. The shape is the update with placeholders.
+bool Update::ShareProgram(View operators) {
+  thread_local ByteBuffer shape;
+  thread_local absl::flat_hash_map<std::string_view, std::shared_ptr<const Program>> met;
+  const auto add = [](Value value, std::string_view name) {
+    if (value.missing() || shape.size() + name.size() > kMostShapeBytes) return false;
+    PutFixed(shape, value.type());
+    shape.append({name.data(), name.size() + 1});
+    shape.append(value.bytes());
+    return true;
+  };
+  const auto close = [](size_t start) {
+    shape.push_back('\0');
+    StoreAt(shape.data() + start, static_cast<uint32_t>(shape.size() - start));
+  };
+  const Value opening(Type::kDocument, View().bytes().substr(0, sizeof(uint32_t)));
+  shape.assign(opening.bytes());
+  for (const auto& [name, fields] : operators) {
+    if (!fields.is(Type::kDocument) || !name.starts_with('$') || !add(opening, name)) return false;
+    const size_t start = shape.size() - opening.bytes().size();
+    for (const auto& [path, argument] : fields.AsView()) {
+      if (operands_.size() == kMostSharedOperands || !add(PlaceholderFor(name, argument), path)) {
+        return false;
+      }
+      operands_.push_back(argument);
+    }
+    close(start);
+  }
+  if (operands_.empty()) return false;
+  close(0);
+  auto found = met.find(shape.view());
+  if (found == met.end()) {
+    Operation own;  // The program outlasts this request, so it has its own account.
+    const Operation::Scope scope(own);
+    const auto program = std::make_shared<Program>();
+    program->shape = Document(View(shape.view()));
+    ParseOperators(program->shape, {}, {}, std::get<EditTree>(program->form));
+    if (met.size() == kShapesPerThread) met.clear();
+    found = met.emplace(program->shape.bytes(), program).first;
+  }
+  program_ = found->second;
+  return true;
+}
+
 Update Update::Parse(Value spec, View array_filters, const expr::Variables& variables) {
+  Update update;
+  if (spec.is(Type::kDocument) && array_filters.empty() && update.ShareProgram(spec.AsView())) {
+    return update;
+  }
+  update.operands_.clear();
   auto program = std::make_shared<Program>();
   if (!spec.is(Type::kDocument) && !spec.is(Type::kArray)) {
     Fail(Code::kFailedToParse, "an update must be a document or an array of stages");
@@ -191,10 +253,18 @@ Update Update::Parse(Value spec, View array_filters, const expr::Variables& vari
   } else {
     program->form = spec.AsView();
   }
-  return Update(std::move(program));
+  update.program_ = std::move(program);
+  return update;
 }
 
 bool Update::IsReplacement() const { return std::holds_alternative<View>(program_->form); }
+
+bool Update::MayChange(std::span<const std::string_view> names) const {
+  const auto* tree = std::get_if<EditTree>(&program_->form);
+  return tree == nullptr || std::ranges::any_of(names, [&](std::string_view name) {
+           return tree->root().children.contains(name);
+         });
+}
 
 bool Update::NeedsMatchDetails() const {
   const auto* tree = std::get_if<EditTree>(&program_->form);
@@ -202,7 +272,7 @@ bool Update::NeedsMatchDetails() const {
 }
 
 Document Update::Apply(View old, const filter::MatchDetails& details) const {
-  return Run(*program_, old, details.array_position, false);
+  return Run(*program_, operands_, old, details.array_position, false);
 }
 
 std::optional<std::string> Update::Describe(View old, View now) const {
@@ -212,7 +282,7 @@ std::optional<std::string> Update::Describe(View old, View now) const {
 }
 
 Document Update::Upsert(const filter::Filter& filter) const {
-  return ForInsert(Run(*program_, Seed(filter, IsReplacement()), std::nullopt, true));
+  return ForInsert(Run(*program_, operands_, Seed(filter, IsReplacement()), std::nullopt, true));
 }
 
 }  // namespace underway::update

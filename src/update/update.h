@@ -7,8 +7,11 @@
 // was parsed from. Copies are cheap.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "bson/value.h"
@@ -31,6 +34,9 @@ class Update {
 
   bool IsReplacement() const;
 
+  // Whether it may change any of these top-level fields.
+  bool MayChange(std::span<const std::string_view> names) const;
+
   // Whether it uses the positional operator, for which Apply needs the filter's details.
   bool NeedsMatchDetails() const;
 
@@ -42,9 +48,11 @@ class Update {
   bson::Document Upsert(const filter::Filter& filter) const;
 
  private:
-  explicit Update(std::shared_ptr<const Program> program) : program_(std::move(program)) {}
+  Update() = default;
+  bool ShareProgram(bson::View operators);
 
   std::shared_ptr<const Program> program_;
+  absl::InlinedVector<bson::Value, 4> operands_;  // If the program is shared. See Modifier.
 };
 
 }  // namespace underway::update

@@ -26,15 +26,22 @@ effect::Write WriteOf(const Edit& edit) {
 }  // namespace
 
 Draft::Draft(Sequencer& sequencer, Term term, std::string_view ns, const Caller* caller)
-    : sequencer_(sequencer), basis_(sequencer.Open(term, ns)), caller_(caller) {
+    : sequencer_(sequencer), own_basis_(sequencer.Open(term, ns)), caller_(caller) {
   collection_ = basis_.snapshot->Find(ns);
 }
 
+Draft::Draft(const Draft& lender, const Caller* caller)
+    : sequencer_(lender.sequencer_),
+      basis_(lender.basis_),
+      caller_(caller),
+      collection_(lender.collection_) {}
+
 void Draft::Renew() {
+  CHECK(!borrows());
   Basis renewed = sequencer_.Open(basis_.term, basis_.ns);
   record_ = {};
   feed_.reset();
-  sequencer_.Close(std::exchange(basis_, std::move(renewed)));
+  sequencer_.Close(std::exchange(own_basis_, std::move(renewed)));
   collection_ = basis_.snapshot->Find(basis_.ns);
 }
 
@@ -82,12 +89,17 @@ Latest Draft::Lookup(std::string slot) {
   return latest;
 }
 
+Edit* Draft::FindEdit(std::string_view id_key) {
+  if (edits_.empty()) return nullptr;
+  if (edits_.front().id_key == id_key) return &edits_.front();
+  const auto found = edited_.find(absl::string_view(id_key.data(), id_key.size()));
+  return found != edited_.end() ? &edits_[found->second] : nullptr;
+}
+
 std::optional<bson::View> Draft::Get(std::string_view id_key) {
   if (collection_ == nullptr) return std::nullopt;
-  if (const auto own = edited_.find(absl::string_view(id_key.data(), id_key.size()));
-      own != edited_.end()) {
-    const Edit& edit = edits_[own->second];
-    return edit.kind == Kind::kDelete ? std::nullopt : std::optional(edit.document.view());
+  if (const Edit* own = FindEdit(id_key)) {
+    return own->kind == Kind::kDelete ? std::nullopt : std::optional(own->document.view());
   }
   latest_ = Lookup(DocumentSlot(collection_->definition().id, id_key));
   if (latest_.batch) {
@@ -160,7 +172,7 @@ bool Draft::Taken(const Claim& claim, const Edit& edit, const Incoming& incoming
   return false;
 }
 
-void Draft::Merge(Edit edit) {
+void Draft::Merge(Edit&& edit) {
   for (const Claim& claim : edit.claims) {
     claims_[ClaimSlot(claim.rule->index->id, claim.key)] = edit.id_key;
   }
@@ -168,14 +180,15 @@ void Draft::Merge(Edit edit) {
   if (!LogsDetails()) edit.details.clear();
   if (edit.order == 0) edit.order = static_cast<uint32_t>(edits_.size() + superseded_.size() + 1);
   bytes_ += std::max<size_t>({edit.bytes(), edit.old_bytes, edit.entry_bytes / kEntryDiscount});
-  const auto [place, added] = edited_.try_emplace(edit.id_key, edits_.size());
-  if (added) {
+  Edit* const earlier = FindEdit(edit.id_key);
+  if (earlier == nullptr) {
+    if (!edits_.empty()) edited_.emplace(edit.id_key, edits_.size());
     edits_.push_back(std::move(edit));
     return;
   }
   // A request has one verb, so only an update can meet a document twice.
   CHECK(edit.kind == Kind::kUpdate);
-  Edit& both = edits_[place->second];
+  Edit& both = *earlier;
   if (LogsDetails()) StageSuperseded(Superseded(both.document, both.details, both.order));
   both.order = edit.order;
   both.document = std::move(edit.document);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <deque>
 #include <memory>
@@ -22,11 +23,16 @@ class Draft {
  public:
   // Throws as Sequencer::Open does. `caller` must outlive it.
   Draft(Sequencer& sequencer, Term term, std::string_view ns, const Caller* caller = nullptr);
-  ~Draft() { sequencer_.Close(basis_); }
+  // On the basis of a draft that outlives it. It cannot Renew or Follow.
+  Draft(const Draft& lender, const Caller* caller);
+  ~Draft() {
+    if (!borrows()) sequencer_.Close(basis_);
+  }
   Draft(const Draft&) = delete;
   Draft& operator=(const Draft&) = delete;
 
   const Basis& basis() const { return basis_; }
+  bool borrows() const { return &basis_ != &own_basis_; }
   // Of each edit's larger version, since apply must take the old one out of every index. Index
   // entries count instead if they are far larger.
   size_t bytes() const { return bytes_; }
@@ -75,7 +81,8 @@ class Draft {
   Latest Lookup(std::string slot);
   void CheckUnique(std::span<const Edit> edits);
   bool Taken(const Claim& claim, const Edit& edit, const Incoming& incoming);
-  void Merge(Edit edit);
+  Edit* FindEdit(std::string_view id_key);
+  void Merge(Edit&& edit);
   bool LogsDetails() const { return basis_.set_version >= kSetVersion7; }
   std::vector<const Edit*> EditsInOrder() const;
   effect::Writes Describe() const;
@@ -85,16 +92,18 @@ class Draft {
   Verdict CatchUp();
 
   Sequencer& sequencer_;
-  Basis basis_;
+  Basis own_basis_;
+  const Basis& basis_ = own_basis_;
   const Caller* const caller_;
   const store::CollectionView* collection_ = nullptr;
 
-  std::vector<Read> reads_;
-  std::vector<Edit> edits_;
+  absl::InlinedVector<Read, 2> reads_;
+  absl::InlinedVector<Edit, 1> edits_;
   std::vector<Edit> superseded_;
-  absl::flat_hash_map<std::string, size_t> edited_;       // From _id key to its place in edits_.
+  // From _id key to its place in edits_, for all but the first, which is usually the only one.
+  absl::flat_hash_map<std::string, size_t> edited_;
   absl::flat_hash_map<std::string, std::string> claims_;  // From slot to _id key.
-  std::vector<std::pair<std::string, std::string>> sessions_;
+  absl::InlinedVector<std::pair<std::string, std::string>, 1> sessions_;
   size_t bytes_ = 0;
   PieceWriter* piece_writer_ = nullptr;
   std::unique_ptr<Feed> feed_;

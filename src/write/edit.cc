@@ -27,18 +27,20 @@ std::optional<std::string> Describe(const update::Update& update, bson::View old
 }
 
 Edit EffectOf(std::optional<bson::View> old, std::optional<bson::Document> document,
-              const Rules& rules) {
+              const Rules& rules, const update::Update* update = nullptr) {
   Edit edit{.kind = !old ? Kind::kInsert : document ? Kind::kUpdate : Kind::kDelete};
-  Rules::Checked checked =
-      rules.Check(old, document ? std::optional(document->view()) : std::nullopt);
-  edit.claims = std::move(checked.claims);
-  edit.entry_bytes = checked.entry_bytes;
-  edit.adds_long_key = checked.adds_long_key;
+  if (old) edit.old_fields = rules.KeyFields(*old);
+  if (update == nullptr || !edit.old_fields || !rules.KeysOutlast(*update)) {
+    Rules::Checked checked =
+        rules.Check(old, document ? std::optional(document->view()) : std::nullopt);
+    edit.claims = std::move(checked.claims);
+    edit.entry_bytes = checked.entry_bytes;
+    edit.adds_long_key = checked.adds_long_key;
+  }
   edit.document = document ? std::move(*document) : bson::Builder().Add(old->front()).Finish();
   edit.id_key = bson::Key(edit.document.view().front().value);
   if (old) {
     edit.old_bytes = static_cast<uint32_t>(old->bytes().size());
-    edit.old_fields = rules.KeyFields(*old);
     edit.patch = effect::MakePatch(old->bytes(), edit.document.bytes());
   }
   return edit;
@@ -61,7 +63,7 @@ Edit MakeEdit(std::optional<bson::View> old, std::optional<bson::Document> docum
               const Rules& rules, const update::Update* update) {
   effect::Details details{!old ? Verb::kInsert : document ? Verb::kReplace : Verb::kDelete};
   if (rules.collection().keeps_images) details.old_document = old;
-  Edit edit = EffectOf(old, std::move(document), rules);
+  Edit edit = EffectOf(old, std::move(document), rules, update);
   const auto description = update != nullptr ? Describe(*update, *old, edit) : std::nullopt;
   if (description) {
     details.verb = Verb::kUpdate;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ranges>
 
 #include "base/coding.h"
 #include "base/metrics.h"
@@ -283,8 +284,7 @@ void Execution::Step() {
   if (request_.may_run_as_job && turn_.digests.empty()) TakeTurn();
   AwaitRoom();
   if (request_.retry && !digest_) digest_ = DigestOf(request_, operation_);
-  auto owned =
-      std::make_unique<Draft>(services_.sequencer, term_, request_.ns, request_.caller.get());
+  std::unique_ptr<Draft> owned = NewDraft();
   Draft& draft = *owned;
   const std::shared_ptr<const Rules>& rules = draft.basis().rules;
   if (request_.only_under && (!rules || &rules->collection() != request_.only_under.get())) {
@@ -314,6 +314,7 @@ void Execution::Step() {
       result = {.error = std::move(error)};
     }
     if (!result && results.empty()) {
+      if (draft.borrows()) return void(was_grouped_ = true);
       Planned planned{std::move(action), draft.basis().snapshot->position()};
       return RunPlanned(draft, planned);
     }
@@ -333,6 +334,21 @@ void Execution::Step() {
   grouped_ = std::move(owned);
 }
 
+// A statement that names its _id reads the end of the log from any basis, so it shares the group's.
+std::unique_ptr<Draft> Execution::NewDraft() const {
+  const Statement& first = request_.statements.front();
+  const bool by_id = request_.verb == Verb::kInsert || first.filter.front().name == "_id";
+  if (!group.empty() && !was_grouped_ && !was_outrun_ && request_.statements.size() == 1 && by_id &&
+      !first.multi) {
+    const Execution& last = *group.back();
+    if (&last.services_ == &services_ && last.term_ == term_ && last.request_.ns == request_.ns &&
+        last.grouped_->basis().rules) {
+      return std::make_unique<Draft>(*last.grouped_, request_.caller.get());
+    }
+  }
+  return std::make_unique<Draft>(services_.sequencer, term_, request_.ns, request_.caller.get());
+}
+
 // A group's members do not see each other's writes. So one that has lost goes alone, or a hot
 // document would take one write a round.
 bool Execution::MayJoinGroup(const Draft& draft, size_t statements) const {
@@ -348,14 +364,15 @@ void Execution::JoinGroup() {
 }
 
 void Execution::SubmitGroup() {
-  const auto members = std::exchange(group, {});
+  std::vector members(std::move_iterator(group.begin()), std::move_iterator(group.end()));
+  group.clear();
   std::vector<Sequencer::Part> submissions;
   submissions.reserve(members.size());
   for (const auto& member : members) submissions.push_back(member->grouped_->TakeSubmission());
   const auto results = members.front()->services_.sequencer.SubmitEach(submissions);
+  for (const auto& member : members | std::views::reverse) member->grouped_.reset();
   for (size_t i = 0; i < members.size(); ++i) {
     Execution& member = *members[i];
-    member.grouped_.reset();
     member.outcome_.logged = results[i].verdict == Verdict::kAccepted;
     member.outcome_.position = results[i].position;
     if (!member.outcome_.logged) {
@@ -363,8 +380,27 @@ void Execution::SubmitGroup() {
       member.outcome_.results.clear();
     }
     member.Release();
-    member.Run();
+    if (!member.outcome_.logged) std::exchange(members[i], nullptr)->Run();
   }
+  std::erase(members, nullptr);
+  if (!members.empty()) ConfirmTogether(std::move(members));
+}
+
+// They were logged in this order.
+void Execution::ConfirmTogether(std::vector<std::shared_ptr<Execution>> members) {
+  const Execution& last = *members.back();
+  if (members.front()->term_ != last.term_) {
+    for (const auto& member : members) member->Confirm();
+    return;
+  }
+  replica::Replica& replica = last.services_.replica;
+  auto done = [&replica, members = std::move(members)](const std::optional<Error>& error) {
+    for (const auto& member : members) {
+      const bool may_have_passed = error && member->outcome_.position <= replica.applied();
+      may_have_passed ? member->Confirm() : member->Finish(error);
+    }
+  };
+  replica.AwaitCommitted(last.term_, last.outcome_.position, std::move(done));
 }
 
 bool Execution::Fills(size_t bytes, size_t statements) const {

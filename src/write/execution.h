@@ -55,9 +55,11 @@ class Execution final : public Resumable {
   void TakeTurn();
   void AwaitTurn(const Draft& draft, const Statement& statement);
   bool List(Draft& draft, const Statement& statement, const StatementResult& result);
+  std::unique_ptr<Draft> NewDraft() const;
   bool MayJoinGroup(const Draft& draft, size_t statements) const;
   void JoinGroup();
   static void SubmitGroup();
+  static void ConfirmTogether(std::vector<std::shared_ptr<Execution>> members);
   std::unique_ptr<Action> Parse(size_t number);
   bool Fills(size_t bytes, size_t statements) const;
   void CheckRoomInReply(const std::vector<StatementResult>& results) const;

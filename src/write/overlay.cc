@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coding.h"
+#include "base/joined.h"
 
 namespace underway::write {
 namespace {
@@ -10,9 +11,9 @@ namespace {
 constexpr char kDocumentTag = 'd';
 
 std::string Slot(char tag, uint64_t id, std::string_view key) {
-  std::string slot(1, tag);
-  PutVarint(slot, id);
-  return slot.append(key);
+  char start[1 + kMaxVarintBytes] = {tag};
+  const std::string_view head(start, WriteVarint(start + 1, id));
+  return Joined(head, key);
 }
 
 bool VisitDocument(std::string_view slot, std::string_view value, const Batch::Visit& visit) {

@@ -11,6 +11,8 @@ namespace underway::write {
 namespace {
 
 constexpr size_t kMaxKeyFieldsBytes = 1024;
+constexpr size_t kMostListedNames = 16;  // More are searched in their set.
+
 bool Contains(const index::Keys& keys, std::string_view key) {
   return std::ranges::binary_search(std::views::iota(size_t{0}, keys.size()), key, {},
                                     [&](size_t i) { return keys[i]; });
@@ -58,19 +60,30 @@ Rules::Rules(const catalog::Catalog& catalog, std::shared_ptr<const catalog::Col
   std::ranges::for_each(collection_->retired, add);  // Some member may still maintain them.
   if (collection_->format.version == 2) keyed_.AddPath(collection_->format.cluster_by);
   if (!keyed_.names.empty()) keyed_.AddPath("_id");
+  keyed_names_.assign(keyed_.names.begin(), keyed_.names.end());
+  settled_ =
+      !earlier_ && std::ranges::all_of(collection_->indexes, [](const catalog::Index& index) {
+        return index.state == catalog::IndexState::kCommitted;
+      });
 }
 
 std::optional<bson::Document> Rules::KeyFields(bson::View document) const {
   if (keyed_.names.empty() || keyed_.whole_document) return std::nullopt;
-  bson::Builder fields;
-  for (const bson::Element& field : document) {
-    if (!keyed_.names.contains(field.name)) continue;
-    if (fields.size() + field.name.size() + field.value.bytes().size() > kMaxKeyFieldsBytes) {
-      return std::nullopt;
+  char fields[kMaxKeyFieldsBytes + 1];
+  char* end = fields + sizeof(uint32_t);
+  for (const auto& [name, value] : document) {
+    const auto is_named = [&](std::string_view keyed) { return SameBytes(keyed, name); };
+    if (keyed_names_.size() <= kMostListedNames ? std::ranges::none_of(keyed_names_, is_named)
+                                                : !keyed_.names.contains(name)) {
+      continue;
     }
-    fields.Add(field);
+    const std::string_view field(name.data() - 1, value.bytes().data() + value.bytes().size());
+    if (end - fields + field.size() > kMaxKeyFieldsBytes) return std::nullopt;
+    end = CopyBytes(end, field);
   }
-  return fields.Finish();
+  *end++ = '\0';
+  StoreAt(fields, static_cast<uint32_t>(end - fields));
+  return bson::Document(std::string(fields, end));
 }
 
 Rules::Place Rules::PlaceOf(std::optional<bson::View> old,

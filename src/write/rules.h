@@ -11,6 +11,7 @@
 #include "expr/field_set.h"
 #include "index/keys.h"
 #include "store/target.h"
+#include "update/update.h"
 #include "write/blocks.h"
 #include "write/validator.h"
 
@@ -52,6 +53,11 @@ class Rules {
   // The fields of `document` that decide its keys. None if they are large, or if only _id does.
   std::optional<bson::Document> KeyFields(bson::View document) const;
 
+  // Whether Check has nothing to find in a change by this update, of a document with KeyFields.
+  bool KeysOutlast(const update::Update& update) const {
+    return settled_ && !update.MayChange(keyed_names_);
+  }
+
   const catalog::Collection& collection() const { return *collection_; }
   const Validator& validator() const { return validator_; }
   const Blocks& blocks() const { return blocks_; }
@@ -73,6 +79,8 @@ class Rules {
   std::function<bool()> unbounded_;
   std::vector<Rule> rules_;
   expr::FieldSet keyed_;
+  std::vector<std::string_view> keyed_names_;
+  bool settled_ = false;  // No job is at work on the collection.
 };
 
 [[noreturn]] void FailDuplicate(std::string_view ns, std::string_view index_name,

@@ -65,7 +65,7 @@ Sequenced Sequencer::Submit(std::span<Part> parts) {
   Batches forgotten;  // Freed once the lock is.
   forgotten.reserve(kUsuallyForgotten);
   const std::lock_guard lock(mutex_);
-  return Sequence(parts, forgotten);
+  return Sequence(parts, forgotten, replica::LocalTime::Now());
 }
 
 std::vector<Sequenced> Sequencer::SubmitEach(std::span<Part> entries) {
@@ -75,7 +75,8 @@ std::vector<Sequenced> Sequencer::SubmitEach(std::span<Part> entries) {
   forgotten.reserve(entries.size() * kUsuallyForgotten);
   try {
     const std::lock_guard lock(mutex_);
-    for (Part& entry : entries) results.push_back(Sequence({&entry, 1}, forgotten));
+    const auto now = replica::LocalTime::Now();
+    for (Part& entry : entries) results.push_back(Sequence({&entry, 1}, forgotten, now));
   } catch (const Wait&) {
     results.resize(entries.size(), {Verdict::kConflict});
   } catch (const Error&) {
@@ -84,7 +85,7 @@ std::vector<Sequenced> Sequencer::SubmitEach(std::span<Part> entries) {
   return results;
 }
 
-Sequenced Sequencer::Sequence(std::span<Part> parts, Batches& forgotten) {
+Sequenced Sequencer::Sequence(std::span<Part> parts, Batches& forgotten, replica::LocalTime now) {
   Enter(parts.front().basis->term);
   if (const Caller* caller = parts.front().submission.caller) Authorize(*caller);
   Verdict verdict = Verdict::kAccepted;
@@ -97,7 +98,7 @@ Sequenced Sequencer::Sequence(std::span<Part> parts, Batches& forgotten) {
     if (timestamps_.Lapsed()) {
       timestamps_.Renew([this](std::string record) { Propose(std::move(record)); });
     }
-    const Position position = Propose(std::move(payload));
+    const Position position = Propose(std::move(payload), now);
     for (const Part& part : parts) {
       const std::shared_ptr<Batch>& batch = part.submission.batch;
       batch->position = position;
@@ -187,14 +188,13 @@ void Sequencer::Trim(Batches& forgotten, size_t added) {
 }
 
 // Failing now would spend a driver's one retry on a member that still calls itself primary.
-Position Sequencer::Propose(std::string payload) {
+Position Sequencer::Propose(std::string payload, replica::LocalTime now) {
   if (payload.size() + sizeof(Stamp) > replica::kMaxPayloadBytes) {
     Fail(Code::kBSONObjectTooLarge, "the write would log over {} MiB at once",
          replica::kMaxPayloadBytes >> 20);
   }
   if (stamps_) {
     const replica::MajorityClock& clock = replica_.clock();
-    const auto now = replica::LocalTime::Now();
     const bool known = clock.known();
     if (known)
       stamp_ = stamp_.Next(tail_ != 0 ? tail_ : replica_.applied(), clock.ReachedMillis(now));
@@ -246,6 +246,7 @@ bool Sequencer::HoldsBack(catalog::CollectionId collection, const Feed* own) con
 }
 
 Position Sequencer::RedefinedAt(std::string_view ns) const {
+  if (redefined_.empty()) return 0;
   const auto found = redefined_.find(absl::string_view(ns.data(), ns.size()));
   return found == redefined_.end() ? 0 : found->second;
 }

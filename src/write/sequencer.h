@@ -128,12 +128,12 @@ class Sequencer {
   bool Leads(Term term) const;
   void Enter(Term term);
   void Trim(Batches& forgotten, size_t added);
-  Position Propose(std::string payload);
+  Position Propose(std::string payload, replica::LocalTime now = replica::LocalTime::Now());
   Position Redefine(Position position, std::span<const std::string> redefined);
   void Authorize(const Caller& caller) const;
   Verdict Judge(const Basis& basis, const Submission& submission) const;
   bool HoldsBack(catalog::CollectionId collection, const Feed* own) const;
-  Sequenced Sequence(std::span<Part> parts, Batches& forgotten);
+  Sequenced Sequence(std::span<Part> parts, Batches& forgotten, replica::LocalTime now);
   Position RedefinedAt(std::string_view ns) const;
   // With whether they were made while the collection migrated.
   using RulesCache =

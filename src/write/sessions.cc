@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/coding.h"
+#include "base/joined.h"
 #include "base/set_version.h"
 #include "bson/builder.h"
 
@@ -29,9 +30,9 @@ struct Header {
 };
 
 std::string RecordKey(const Retry& retry, size_t first) {
-  std::string key = retry.session;
-  PutBigEndian32(key, static_cast<uint32_t>(first));
-  return key;
+  char number[sizeof(uint32_t)];
+  StoreAt(number, __builtin_bswap32(static_cast<uint32_t>(first)));
+  return Joined(retry.session, {number, sizeof number});
 }
 
 std::string Encode(const Header& header) {
@@ -195,9 +196,10 @@ void Remember(Draft& draft, const Request& request, Digest digest, size_t first,
 
 // Such a record committed before the caller's user was made, so the snapshot has it.
 std::optional<Retry> SentAsDroppedUser(Draft& draft, const Request& request) {
+  if (!request.caller || !request.caller->user_exists) return std::nullopt;
   const Retry& retry = *request.retry;
   const std::string own = RecordKey(retry, 0);
-  if (!request.caller || !request.caller->user_exists || draft.GetSession(own)) return std::nullopt;
+  if (draft.GetSession(own)) return std::nullopt;
   const store::Snapshot& snapshot = *draft.basis().snapshot;
   const store::KeyRange range = store::KeyRange::Within(own.substr(0, kSessionIdBytes));
   for (auto cursor = snapshot.ScanSessionRecords(range); cursor.Valid(); cursor.Next()) {
