@@ -76,6 +76,13 @@ def link_or_copy(source: str, target: str) -> None:
         shutil.copy2(source, target)
 
 
+def rewind(options: argparse.Namespace, folder: Path) -> None:
+    """Without its crash mark, as after a reboot, the member cannot tell that this disk is old."""
+    shutil.copytree(options.loaded / "0", folder / "0", copy_function=link_or_copy)
+    for mark in Path("/dev/shm").glob(f"underway-*-{options.port}"):
+        mark.unlink()
+
+
 def measure(options: argparse.Namespace) -> Summary:
     options.out.mkdir(parents=True, exist_ok=True)
     cores = sorted(os.sched_getaffinity(0))
@@ -94,7 +101,7 @@ def measure(options: argparse.Namespace) -> Summary:
             out = options.out / f"{system.name}-{run}"
             out.mkdir(exist_ok=True)
             with tempfile.TemporaryDirectory(prefix="cold-", dir=scratch) as folder:
-                shutil.copytree(options.loaded / "0", Path(folder, "0"), copy_function=link_or_copy)
+                rewind(options, Path(folder))
                 with running(system, layout, out, kept=Path(folder)) as (member,):
                     meter = Meter(member.process.pid, options.port + 1)
                     steps = Steps(options, layout, meter, Path(folder), out)

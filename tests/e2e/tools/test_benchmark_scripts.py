@@ -47,7 +47,7 @@ def test_cold_reports_the_cost_of_each_step(tmp_path):
     command = [sys.executable, ROOT / "tools/cold.py", "beside", "hold", "rows", "--audit"]
     command += ["--rate=300", "--documents=2000", "--seconds=1", "--warm-up=0", "--sessions=8"]
     command += [f"--cores={cores}", f"--underway={BINARY}", f"--port={ports.first}"]
-    command += ["--cache-mb=32", "--loaded", tmp_path / "loaded", "--out", tmp_path]
+    command += ["--runs=2", "--cache-mb=32", "--loaded", tmp_path / "loaded", "--out", tmp_path]
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(ports.release)
         text = subprocess.check_output(command, text=True)
