@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/audit_log.h"
 #include "base/error.h"
-#include "base/logging.h"
 #include "base/set_version.h"
 #include "bson/builder.h"
 #include "bson/fields.h"
@@ -103,8 +103,8 @@ Level User::LevelOn(std::string_view target) const {
 }
 
 void LogFailedLogin(const User* user, std::string_view address) {
-  LogWarning("authentication failed for {} from {}",
-             user != nullptr ? User::Id(user->database, user->name) : "an unknown user", address);
+  LogAudit("refused", {{"user", user != nullptr ? User::Id(user->database, user->name) : ""},
+                       {"address", address}});
 }
 
 }  // namespace underway::auth

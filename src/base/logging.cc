@@ -13,6 +13,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/audit_log.h"
 #include "base/types.h"
 
 namespace underway {
@@ -88,11 +89,19 @@ class ErrorStream : public spdlog::sinks::base_sink<spdlog::details::null_mutex>
 spdlog::logger& Logger() {
   static auto* const logger = [] {
     auto* made = new spdlog::logger("", std::make_shared<ErrorStream>());
-    made->set_pattern(R"({"time":"%Y-%m-%dT%T.%eZ","level":"%l","thread":%t,"message":"%v"})",
+    made->set_pattern(R"({"time":"%Y-%m-%dT%T.%eZ","level":"%l","thread":%t,%v})",
                       spdlog::pattern_time_type::utc);
     return made;
   }();
   return *logger;
+}
+
+// As a JSON string, or `otherwise` if it is not text.
+std::string Quoted(const std::string& bytes, const char* otherwise) {
+  const bool text = bson_utf8_validate(bytes.c_str(), bytes.size(), false);
+  const std::unique_ptr<char, decltype(&bson_free)> escaped(
+      bson_utf8_escape_for_json(text ? bytes.c_str() : otherwise, -1), bson_free);
+  return fmt::format(R"("{}")", escaped.get());
 }
 
 }  // namespace
@@ -100,11 +109,18 @@ spdlog::logger& Logger() {
 void LogFormatted(Severity severity, fmt::string_view format, fmt::format_args args) {
   static constexpr spdlog::level::level_enum kLevels[] = {spdlog::level::info, spdlog::level::warn,
                                                           spdlog::level::err};
-  const std::string message = fmt::vformat(format, args);
-  const bool text = bson_utf8_validate(message.c_str(), message.size(), false);
-  const std::unique_ptr<char, decltype(&bson_free)> escaped(
-      bson_utf8_escape_for_json(text ? message.c_str() : format.data(), -1), bson_free);
-  Logger().log(kLevels[static_cast<int>(severity)], "{}", escaped.get());
+  Logger().log(kLevels[static_cast<int>(severity)], R"("message":{})",
+               Quoted(fmt::vformat(format, args), format.data()));
+}
+
+void LogAudit(std::string_view event,
+              std::initializer_list<std::pair<std::string_view, std::string_view>> fields) {
+  std::string rest;
+  for (const auto& [name, value] : fields) {
+    if (!value.empty())
+      rest += fmt::format(R"(,"{}":{})", name, Quoted(std::string(value), "(not text)"));
+  }
+  Logger().info(R"("message":"audit","audit":{{"event":"{}"{}}})", event, rest);
 }
 
 }  // namespace underway

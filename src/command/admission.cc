@@ -4,6 +4,7 @@
 
 #include "apply/applier.h"
 #include "base/coding.h"
+#include "command/audit.h"
 #include "command/change_streams.h"
 #include "command/service.h"
 #include "command/transactions.h"
@@ -266,6 +267,7 @@ void Admit(Call& call) {
   }
   if (!call.service().Spares(call)) call.service().CheckRunning();
   Authorize(call);
+  AuditRequest(call);
   if ((kind == Kind::kRead || kind == Kind::kWrite) && call.acknowledged() &&
       call.client().connection().late()) {
     throw wire::OverloadError("requests wait too long to be read");

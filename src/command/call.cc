@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "command/admission.h"
+#include "command/audit.h"
 #include "command/client.h"
 #include "command/counters.h"
 #include "command/service.h"
@@ -377,6 +378,7 @@ Error Call::ForDrivers(const Error& error) const {
 
 void Call::Finish(std::optional<Error> error) {
   EndWait();
+  AuditOutcome(*this, error);
   if (error) error = ForDrivers(*error);
   if (service_.lingers() && request_.command != nullptr && request_.command->kind == Kind::kWrite &&
       client_.driver.resends()) {

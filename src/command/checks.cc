@@ -123,7 +123,7 @@ std::vector<Command> CheckCommands() {
        Need::kRead,
        {"collections", "docsPerSecond"}},
       {"findDuplicates", InCheckPool<FindDuplicates>, Kind::kInspect, Need::kRead, {"index"}},
-      {"pinSnapshot", PinSnapshot, Kind::kChange, Need::kAdmin},
+      {"pinSnapshot", PinSnapshot, Kind::kChange, Need::kAdmin, {}, "", kRoutine},
   };
 }
 

@@ -1,5 +1,6 @@
 // Logging in with SCRAM-SHA-256. A connection has one user at a time.
 #include "base/logging.h"
+#include "command/audit.h"
 #include "command/roles.h"
 #include "command/service.h"
 #include "command/users.h"
@@ -96,6 +97,7 @@ void SaslContinue(Call& call) {
   const bool done = proven_before || login->skip_empty_exchange;
   Answer(call, signature, done);
   if (done) {
+    AuditLogin(call, *login->user);
     client.LogIn(std::move(*login->user), login->confirmed);
   } else {
     client.login = std::move(login);

@@ -202,14 +202,14 @@ std::vector<Command> SetCommands() {
        Need::kAdmin,
        {"force", "keyProof"},
        "",
-       kOnAdmin},
+       kOnAdmin | kAudited},
       {"replSetStepDown",
        StepDown,
        Kind::kLocal,
        Need::kAdmin,
        {"target", "force", "secondaryCatchUpPeriodSecs"},
        "",
-       kOnAdmin},
+       kOnAdmin | kAudited},
   };
 }
 

@@ -25,7 +25,9 @@ inline constexpr unsigned kOwnFields = 2;         // Its handler decides which f
 inline constexpr unsigned kHandshake = 4;         // It is `hello`, by any of its names.
 inline constexpr unsigned kSecret = 8;            // Its fields are never shown.
 inline constexpr unsigned kWhileRecovering = 16;  // A leader read, or without a leader a local one.
-inline constexpr unsigned kByQuery = 32;  // It may come as an OP_QUERY, while a driver connects.
+inline constexpr unsigned kByQuery = 32;   // It may come as an OP_QUERY, while a driver connects.
+inline constexpr unsigned kAudited = 64;   // It is logged, as every Kind::kChange is.
+inline constexpr unsigned kRoutine = 128;  // It is not, though it is of that kind.
 
 struct Command {
   std::string_view name;

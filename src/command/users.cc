@@ -5,8 +5,8 @@
 
 #include "auth/dumped_user.h"
 #include "base/coding.h"
-#include "base/logging.h"
 #include "bson/json.h"
+#include "command/audit.h"
 #include "command/key_proof.h"
 #include "command/roles.h"
 #include "command/service.h"
@@ -91,6 +91,7 @@ bson::Document RecordOf(const Call& call, const User& user) {
     if (call.member().replica().AllMembersRead(role.set_version)) continue;
     Fail(Code::kRoleNotFound, "the role {} needs every member to be upgraded first", role.name);
   }
+  AuditRoles(call, user);
   return user.Encode();
 }
 
@@ -111,8 +112,6 @@ catalog::SetUser Replacement(Call& call, const User& before, const std::optional
   catalog::SetUser change{.id = User::Id(before.database, before.name),
                           .expected = before.Encode()};
   if (after) change.record = RecordOf(call, *after);
-  LogInfo("{} of {} asked by {}", call.request().command->name, change.id,
-          call.client().connection().peer().address);
   return change;
 }
 
@@ -155,7 +154,6 @@ void CreateUser(Call& call) {
   CheckUserCount(users + 1);
   user.credential = ParsePassword(call.arguments());
   const std::string id = User::Id(user.database, user.name);
-  LogInfo("createUser of {} asked by {}", id, call.client().connection().peer().address);
   SetUser(call, {.id = id, .record = RecordOf(call, user), .only_if_first = first});
 }
 
@@ -266,7 +264,6 @@ void MergeUsers(Call& call, DumpedUsers dumped) {
   CheckUserCount(kept + dumped.by_id.size());
   for (auto& [id, user] : dumped.by_id) {
     user.uuid = RandomBytes(kUuidBytes);
-    LogInfo("restore of {} asked by {}", id, call.client().connection().peer().address);
     changes->push_back({.id = id, .record = RecordOf(call, user)});
   }
   if (!changes->empty()) SetUsers(call, changes);

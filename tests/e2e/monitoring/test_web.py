@@ -111,10 +111,7 @@ def test_metrics_need_a_login_when_the_member_does(make_set, tmp_path):
     for login in (None, "root:wrong", "nobody:secret"):
         assert get(port, "/metrics", login)[0] == 401
     log = members.members[0].log()
-    assert re.findall("authentication failed for (.*) from 127", log) == [
-        "admin.root",
-        "an unknown user",
-    ]
+    assert re.findall('"event":"refused",(.*)"address":"127', log) == ['"user":"admin.root",', ""]
 
     client = members.new_client(username="root", password="secret")
     client.admin.command("createUser", "monitor", pwd="secret", roles=["read"])
