@@ -1,0 +1,131 @@
+"""Measures what an archiver and change streams cost a set at a steady rate, and how far they trail.
+
+Each run holds the rate alone, beside an archiver, beside many streams, and alone again.
+It takes the options of peak.py, with the one step `hold`.
+"""
+
+import argparse
+import asyncio
+import datetime
+import json
+import os
+import shutil
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+import pymongo
+from peak import parse_arguments
+from peak_results import Figures, Summary
+from peak_steps import WARM_UP_SECONDS, Steps
+from pinned_sets import Layout, System, running
+
+STREAMS = 1000
+FIRMS = 9000
+WRITE_SHARE = 1 / 6
+Hold = Callable[[], Future[Figures]]
+
+
+def restorable(binary: Path, archive: Path) -> dict[str, str]:
+    status = subprocess.run([binary, "archive", "status", archive, "--json"], capture_output=True)
+    return dict(json.loads(status.stdout))
+
+
+def restore_seconds(binary: Path, archive: Path, at: str) -> float:
+    target, began = archive.with_name("restored"), time.monotonic()
+    command: list[str | Path] = [binary, "restore", archive, "--dir", target, "--at", at]
+    subprocess.run(command, capture_output=True, check=True)
+    seconds = time.monotonic() - began
+    shutil.rmtree(target)
+    return seconds
+
+
+def beside_archiver(options: argparse.Namespace, uri: str, archive: Path, hold: Hold) -> Figures:
+    command = [options.underway, "archive", "run", archive, "--uri", uri]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as archiver:
+        try:
+            while "latest" not in restorable(options.underway, archive) and archiver.poll() is None:
+                time.sleep(0.2)
+            traffic, trails = hold(), []
+            while not traffic.done():
+                latest = restorable(options.underway, archive)["latest"]
+                trails.append(time.time() - datetime.datetime.fromisoformat(latest).timestamp())
+                time.sleep(0.1)
+        finally:
+            archiver.terminate()
+    return traffic.result() | {"longest trail, s": max(trails)}
+
+
+def replay(options: argparse.Namespace, archive: Path) -> Figures:
+    times = restorable(options.underway, archive)
+    base, whole = (
+        restore_seconds(options.underway, archive, times[at]) for at in ("earliest", "latest")
+    )
+    writes = options.rate * WRITE_SHARE * (WARM_UP_SECONDS + options.hold_seconds)
+    return {"base, s": base, "replayed a second": writes / (whole - base)}
+
+
+async def beside_streams(uri: str, hold: Hold) -> Figures:
+    """Each stream follows the new invoices of one small firm. Delays begin at the stamp."""
+    client: pymongo.AsyncMongoClient[dict[str, datetime.datetime]]
+    client = pymongo.AsyncMongoClient(uri, maxPoolSize=None, tz_aware=True)
+    delays: list[float] = []
+
+    async def follow(firm: int) -> None:
+        only = [{"$match": {"fullDocument.firm": firm}}]
+        async with await client.bench.invoices.watch(only, max_await_time_ms=10_000) as stream:
+            async for event in stream:
+                delay = time.time() - event["wallTime"].timestamp()
+                delays.append(1000 * delay)
+
+    async with client, asyncio.TaskGroup() as group:
+        tasks = [group.create_task(follow(firm)) for firm in range(FIRMS - STREAMS, FIRMS)]
+        traffic = asyncio.wrap_future(hold())
+        await asyncio.sleep(2 * WARM_UP_SECONDS)
+        delays.clear()
+        figures = await traffic
+        for task in tasks:
+            task.cancel()
+    percentiles = statistics.quantiles(delays, n=100)
+    return figures | {
+        "events": len(delays),
+        "delay p50": percentiles[49],
+        "delay p99": percentiles[98],
+    }
+
+
+def run_once(options: argparse.Namespace, summary: Summary) -> None:
+    cores = sorted(os.sched_getaffinity(0))
+    used = options.members * options.cores
+    slices = [cores[i : i + options.cores] for i in range(0, used, options.cores)]
+    layout = Layout(options.scratch, options.port, slices, options.cache_gb)
+    steps = Steps(options, layout, cores[used + 1 :], options.out)
+    with tempfile.TemporaryDirectory(dir=options.scratch) as folder:
+        archive = Path(folder) / "archive"
+        os.sched_setaffinity(0, [cores[used]])  # For the consumers.
+        with (
+            running(System("underway", options.underway), layout, options.out) as members,
+            ThreadPoolExecutor(1) as pool,
+        ):
+
+            def hold(number: int = 0) -> Future[Figures]:
+                return pool.submit(steps.run_step, number, "hold", members)
+
+            summary.add("underway", "alone", hold().result())
+            summary.add("underway", "archiver", beside_archiver(options, layout.uri, archive, hold))
+            summary.add("underway", "streams", asyncio.run(beside_streams(layout.uri, hold)))
+            summary.add("underway", "alone", hold(len(options.steps)).result())
+        os.sched_setaffinity(0, cores)
+        summary.add("underway", "restore", replay(options, archive))
+
+
+if __name__ == "__main__":
+    arguments, results = parse_arguments(), Summary()
+    arguments.out.mkdir(parents=True, exist_ok=True)
+    for _ in range(arguments.runs):
+        run_once(arguments, results)
+    print(f"\n{results}")
