@@ -95,7 +95,8 @@ file(GLOB assets src/web/assets/*)
 set_source_files_properties(src/web/dashboard.cc PROPERTIES OBJECT_DEPENDS "${assets}"
                             COMPILE_DEFINITIONS ASSETS_DIRECTORY="${CMAKE_SOURCE_DIR}/src/web/assets")
 module(bench client)
-module(cli archive command web bench)
+module(mirror client)
+module(cli archive command web mirror bench)
 
 add_executable(underway src/cli/main.cc)
 target_link_libraries(underway uw_cli)

@@ -18,7 +18,7 @@ export TSAN_OPTIONS := halt_on_error=1 intercept_memcmp=0 history_size=7 suppres
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 
-.PHONY: underway configure programs python older-release setup test test-unit test-e2e test-known \
+.PHONY: underway configure programs python mongodb older-release setup test test-unit test-e2e test-known \
   test-clients lint lint-quick tidy demo compare install package clean
 
 underway: configure
@@ -35,11 +35,15 @@ programs: configure
 python:
 	@tools/python-env.sh
 
+# The mirror's tests run against it. Without micromamba they look for mongod on PATH.
+mongodb:
+	@tools/mongodb-env.sh
+
 older-release:
 	@tools/older-release.sh >/dev/null
 
 # Installs all that the checks need, so that they can then run side by side.
-setup: python
+setup: python mongodb
 	tools/install-packages.sh build lint browser
 	tools/node-env.sh tools/javascript javascript
 	tools/clients-env.sh
@@ -50,7 +54,7 @@ test-unit: programs
 	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error --timeout 1800 -j $(UNIT_JOBS)
 
 # TESTS names files or folders, and MARKS is an expression of pytest's marks.
-test-e2e: underway python older-release
+test-e2e: underway python mongodb older-release
 	@tools/install-packages.sh browser
 	$(PYTEST) --durations=10 -m "$(MARKS)" $(TESTS)
 

@@ -4,6 +4,7 @@ import uuid
 
 import pytest
 from harness import ReplicaSet
+from mirror_tools import Mirror
 from schedule import longest_first
 
 OPEN_SETS = []
@@ -12,8 +13,8 @@ OPEN_SETS = []
 def set_factory(tmp_path_factory):
     made = []
 
-    def make(size=3, flags=(), start=True, **options):
-        made.append(ReplicaSet(tmp_path_factory.mktemp("set"), size, flags, **options))
+    def make(size=3, flags=(), start=True, kind=ReplicaSet, **options):
+        made.append(kind(tmp_path_factory.mktemp("set"), size, flags, **options))
         OPEN_SETS.append(made[-1])
         return made[-1].start() if start else made[-1]
 
@@ -30,7 +31,7 @@ def set_factory(tmp_path_factory):
 
 @pytest.fixture
 def make_set(tmp_path_factory):
-    """make_set(size=3, flags=(), start=True, name=, client_options=): a set for this test."""
+    """make_set(size=3, flags=(), start=True, kind=, name=, client_options=): a test's set."""
     yield from set_factory(tmp_path_factory)
 
 
@@ -50,6 +51,20 @@ def shared_set(make_module_set):
 def db(shared_set):
     """An empty database on the shared set."""
     return shared_set.client[f"db_{uuid.uuid4().hex[:12]}"]
+
+
+@pytest.fixture
+def make_mirror(tmp_path):
+    """make_mirror(source, target, *flags, uris=): a mirror that is not yet started."""
+    made = []
+
+    def make(*args, **options):
+        made.append(Mirror(tmp_path / f"mirror{len(made)}.log", *args, **options))
+        return made[-1]
+
+    yield make
+    for mirror in made:
+        mirror.close()
 
 
 @pytest.hookimpl(trylast=True)

@@ -19,6 +19,7 @@ void AddIndex(CLI::App& app);
 void AddMigrate(CLI::App& app);
 void AddJobs(CLI::App& app);
 void AddExpiry(CLI::App& app);
+void AddMirror(CLI::App& app);
 void AddMember(CLI::App& app);
 void AddUser(CLI::App& app);
 void AddFleet(CLI::App& app);

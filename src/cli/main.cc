@@ -112,7 +112,7 @@ int main(int argc, char** argv) {
   app.footer("Exit codes: 0 done, 1 failed, 2 wrong command line.");
   for (const auto add :
        {AddServe, AddDev, AddStatus, AddIndex, AddMigrate, AddJobs, AddExpiry, AddMember, AddUser,
-        AddFleet, AddDashboard, AddBackup, AddArchive, AddBench, AddDemo})
+        AddFleet, AddDashboard, AddBackup, AddArchive, AddMirror, AddBench, AddDemo})
     add(app);
   ReadIntegersAsDecimal(app);
 

@@ -1,0 +1,261 @@
+// `underway mirror`.
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "bson/json.h"
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cli/stop_signals.h"
+#include "cli/terminal.h"
+#include "mirror/cutover.h"
+#include "mirror/run.h"
+
+namespace underway::cli {
+namespace {
+
+using mirror::Link;
+using mirror::Plan;
+using mirror::Stage;
+
+double Seconds(int64_t ms) { return std::floor(static_cast<double>(ms) / 100) / 10; }
+
+Row ProgressRow(const mirror::Status& status) {
+  Row row = {"mirror", status.activity};
+  if (const int64_t total = std::max(status.total, status.done); total > 0) {
+    row.push_back(Bar(100.0 * static_cast<double>(status.done) / static_cast<double>(total)));
+    row.push_back(fmt::format("{} documents", status.done));
+  }
+  if (status.seconds_left)
+    row.push_back(Duration(static_cast<double>(*status.seconds_left)) + " left");
+  row.push_back(fmt::format("{} changes, {:.1f} s behind", status.changes, Seconds(status.lag_ms)));
+  return row;
+}
+
+auto ShowOn(ProgressDisplay& display) {
+  return
+      [&](const mirror::Status& status) { display.Show({{ProgressRow(status), status.activity}}); };
+}
+
+std::string Describe(const Plan& plan) {
+  std::string text;
+  for (const mirror::Obstacle& obstacle : plan.obstacles) {
+    text += fmt::format("- {}\n  {}\n", Printable(obstacle.problem), Printable(obstacle.remedy));
+  }
+  for (const std::string& note : plan.notes) text += Printable(note) + "\n";
+  if (!plan.obstacles.empty()) return text + fmt::format("Obstacles: {}.", plan.obstacles.size());
+  constexpr std::string_view kStarts[] = {
+      "There is no obstacle.",
+      "This is the way back of a finished mirror, so it needs no second copy.",
+      "The mirror goes on from where it was.", "The mirror has finished."};
+  return text.append(kStarts[static_cast<size_t>(plan.kind)]);
+}
+
+struct TargetOptions : CommonOptions {
+  void AddTo(CLI::App& command) {
+    command.add_option("--to", to, "The target set's URI")->required();
+    CommonOptions::AddTo(command);
+  }
+  mirror::Set Target() const { return mirror::Set::Connect(WithPassword(client::Uri::Parse(to))); }
+
+  std::string to;
+};
+
+struct EndsOptions : TargetOptions {
+  void AddTo(CLI::App& command) {
+    command.add_option("--from", from, "The source set's URI")->required();
+    command
+        .add_option("--from-password-file", from_password_file,
+                    "Holds the password of the source's user, if that is another")
+        ->check(CLI::ExistingPath);
+    TargetOptions::AddTo(command);
+  }
+  mirror::Set Source() const {
+    const CommonOptions login{from_password_file.empty() ? password_file : from_password_file};
+    return mirror::Set::Connect(login.WithPassword(client::Uri::Parse(from)));
+  }
+
+  std::string from;
+  std::string from_password_file;
+};
+
+struct ScopeOptions : EndsOptions {
+  void AddTo(CLI::App& command) {
+    EndsOptions::AddTo(command);
+    command.add_option("--db", database, "Only this database");
+    command.add_option("--where", where, R"(Only the documents of one firm, such as {"firm": 42})");
+  }
+  mirror::Scope Scope() const {
+    mirror::Scope scope{.database = database};
+    if (database.find('.') != std::string::npos)
+      Fail(Code::kInvalidNamespace, "--db takes a database, not a collection");
+    if (where.empty()) return scope;
+    scope.where = bson::FromJson(where);
+    if (scope.where.empty() || where[where.find_first_of("{[")] != '{') {
+      Fail(Code::kBadValue, R"(--where needs one equality, such as {{"firm": 42}})");
+    }
+    catalog::CheckWhere(scope.where);
+    return scope;
+  }
+
+  std::string database;
+  std::string where;
+};
+
+struct Check : ScopeOptions {
+  void AddTo(CLI::App& command) {
+    ScopeOptions::AddTo(command);
+    command.add_flag("--no-users", no_users, "Copy no users");
+  }
+  bool Run() const {
+    const mirror::Options options{Scope(), !no_users};
+    Link source(Source()), target(Target());
+    const Plan plan = MakePlan(source, target, options, /*thorough=*/true);
+    bson::Builder result = client::Command("ok", plan.obstacles.empty());
+    result.OpenArray("obstacles");
+    for (const auto& [problem, remedy] : plan.obstacles) {
+      result.PushOpen().Add("problem", problem).Add("remedy", remedy).Close();
+    }
+    AddStrings(result.Close(), "notes", plan.notes);
+    Print(result.Finish(), Describe(plan) + "\n");
+    return plan.obstacles.empty();
+  }
+
+  bool no_users = false;
+};
+
+struct RunMirror : Check {
+  void AddTo(CLI::App& command) {
+    Check::AddTo(command);
+    command
+        .add_option(
+            "--docs-per-second", docs_per_second,
+            "The most documents that the copy or the comparison reads in a second; 0 is unlimited")
+        ->check(CLI::NonNegativeNumber);
+  }
+  bool Run() const {
+    const mirror::Options options{Scope(), !no_users, docs_per_second};
+    const StopSignals signals;
+    std::stop_source stop;
+    const std::jthread watcher([&](const std::stop_token& ended) {
+      while (!ended.stop_requested()) {
+        if (signals.CameWithin(std::chrono::milliseconds(50))) stop.request_stop();
+      }
+    });
+    Link source(Source(), stop.get_token()), target(Target(), stop.get_token());
+    const Plan plan = MakePlan(source, target, options, /*thorough=*/false);
+    ProgressDisplay display;
+    if (plan.kind != Plan::Kind::kFinished) fmt::print(stderr, "{}\n", Describe(plan));
+    if (!plan.obstacles.empty())
+      Fail(Code::kOperationFailed, "nothing was copied, because of these obstacles");
+    const auto say = [&](std::string_view text) { display.Say(text); };
+    const bool finished = mirror::Run(source.set(), target.set(), plan, options,
+                                      {ShowOn(display), say}, stop.get_token());
+    return PrintDone(finished ? "The mirror has finished."
+                              : "Stopped. The same command goes on from here.");
+  }
+
+  int64_t docs_per_second = 0;
+};
+
+struct ShowStatus : TargetOptions {
+  bool Run() const {
+    constexpr int64_t kLongestSilenceMs = 1500;
+    Link target(Target());
+    const mirror::Control control = RequireControl(target);
+    auto status = mirror::LoadRecord<mirror::Status>(target, control.id);
+    const int64_t silence_ms = WallMillis() + target.set().clock_ahead_ms - status.saved_ms;
+    const bool running = silence_ms < kLongestSilenceMs && control.stage < Stage::kFinished;
+    if (!running && status.saved_ms != 0) status.lag_ms += silence_ms;
+    if (!running) status.activity = "`mirror run` is not going";
+    if (control.stage == Stage::kFinished) status = {.activity = "the target takes the writes"};
+    const std::string_view phase = control.stage == Stage::kFinished  ? "finished"
+                                   : control.stage > Stage::kFinished ? "aborted"
+                                   : status.copying                   ? "copying"
+                                                                      : "following";
+    bson::Builder result = client::Command("phase", phase);
+    result.Add("lagSeconds", Seconds(status.lag_ms)).Add("running", running);
+    result.Add("activity", status.activity).Add("done", status.done).Add("total", status.total);
+    if (status.seconds_left) result.Add("secondsLeft", *status.seconds_left);
+    result.Add("changes", status.changes).Add("source", control.source_name);
+    std::string text = fmt::format("The mirror of {}: {}\n", Printable(control.Describe()), phase);
+    if (control.stage < Stage::kFinished) text += Table({ProgressRow(status)});
+    Print(result.Finish(), text);
+    return true;
+  }
+};
+
+struct Finish : EndsOptions {
+  void AddTo(CLI::App& command) {
+    EndsOptions::AddTo(command);
+    command
+        .add_option("--max-pause-seconds", max_pause_seconds,
+                    "Give up if the source's writes have been stopped for this long")
+        ->check(CLI::Range(1, 86'400));
+  }
+  bool Run() const {
+    Link source(Source()), target(Target());
+    ProgressDisplay display;
+    const auto pause =
+        mirror::Finish(source, target, std::chrono::seconds(max_pause_seconds), ShowOn(display));
+    std::string message = "The copies agree. The source refuses writes, and the target takes them.";
+    if (pause)
+      message +=
+          fmt::format(" They paused for {:.2f} s.", std::chrono::duration<double>(*pause).count());
+    return PrintDone(message);
+  }
+
+  int max_pause_seconds = 30;
+};
+
+struct Abort : EndsOptions {
+  void AddTo(CLI::App& command) {
+    EndsOptions::AddTo(command);
+    command.add_flag("--discard", discard,
+                     "Also delete the target's copy, and let the target take writes");
+  }
+  bool Run() const {
+    Link target(Target());
+    const mirror::Control control = mirror::Abort(target);
+    if (control.blocks_source) {
+      Link source(Source());
+      ReleaseSource(source, target, RequireMirror(source, target).id);
+    }
+    if (!discard) {
+      return PrintDone(
+          "Aborted. The source goes on. The target keeps its copy, for `mirror run` to resume or "
+          "--discard to delete.");
+    }
+    Discard(target, control.id);
+    return PrintDone("Aborted. The source goes on, and the target's copy is deleted.");
+  }
+
+  bool discard = false;
+};
+
+struct Remove : ScopeOptions {
+  void AddTo(CLI::App& command) {
+    ScopeOptions::AddTo(command);
+    command.get_option("--where")->required();
+  }
+  bool Run() const {
+    const mirror::Scope scope = Scope();
+    Link source(Source()), target(Target());
+    return PrintDone(fmt::format("Deleted {} documents from the set {}.",
+                                 RemoveFirm(source, target, scope), source.set().name));
+  }
+};
+
+}  // namespace
+
+void AddMirror(CLI::App& app) {
+  CLI::App& command =
+      AddSubcommand(app, "mirror", "Move live data between sets, of Underway or MongoDB");
+  Add<Check>(command, "check", "List every obstacle, and copy nothing");
+  Add<RunMirror>(command, "run", "Copy, and follow the source until the mirror is finished");
+  Add<ShowStatus>(command, "status", "Show how far the mirror has come");
+  Add<Finish>(command, "finish", "Compare the copies, and move the writes to the target");
+  Add<Abort>(command, "abort", "Give up, and leave the writes with the source");
+  Add<Remove>(command, "remove", "Delete a firm that has moved from its old set");
+}
+
+}  // namespace underway::cli

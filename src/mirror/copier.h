@@ -1,0 +1,105 @@
+// Brings the target's documents up to date, in rounds that its workers share. Not thread-safe.
+//
+// Invariant: after a round that succeeded, each document that has not changed since the last change
+// given is equal on both sides, or lies in an uncopied range, or is unwritten. Within a round only
+// one worker writes any `_id`, and every read is later than the changes given, so an old version
+// never replaces a newer one for good.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/pool.h"
+#include "mirror/documents.h"
+#include "mirror/feed.h"
+
+namespace underway::mirror {
+
+// The copier sets only the first. See Indexer.
+enum class IndexState { kStale, kMatching, kMatched };
+
+class Copier {
+ public:
+  static constexpr size_t kWorkers = kSessions - 1;
+
+  // A finding that stands only if the document has not changed by `time`.
+  struct Suspect {
+    bson::OwnedValue id;
+    uint64_t time = 0;
+    int strikes = 0;  // How often it has stood.
+  };
+  struct Collection {
+    Pair pair;
+    IndexState indexes = IndexState::kStale;
+    std::vector<Range> uncompared;
+    int64_t compared = 0;
+    Ids to_copy;
+    Ids to_compare;
+    std::map<std::string, Suspect> refused;  // By bson::Key, like the next.
+    std::map<std::string, Suspect> differing;
+    std::vector<Finding> findings;  // Not yet judged.
+  };
+
+  // Takes over all sessions but the last.
+  Copier(const Set& source, const Set& target, const Control& control, std::vector<Pair> pairs,
+         uint64_t time, int64_t docs_per_second, const std::stop_token& stop);
+
+  // By their UUIDs in the source.
+  std::map<std::string, Collection>& collections() { return collections_; }
+  // As they are to be saved, after a round that succeeded.
+  std::vector<Pair> Pairs() const;
+  // Takes what MatchCollections returns.
+  void SetPairs(const std::vector<Pair>& pairs);
+
+  void Add(Changes changes);
+  // For changes that were lost before `time`. Only what differs is written.
+  void CopyAllAgain(uint64_t time);
+  // Once it is on, all is compared afresh, and whatever is written is read back.
+  void SetComparing(bool on);
+
+  // If it throws, the next round does its work again.
+  void Round();
+
+  bool copying() const;
+  // Whether a round has work even if nothing changes.
+  bool scanning() const;
+  // Whether all is copied, and compared if it is to be.
+  bool settled() const;
+  bool has_unwritten() const;
+  // Those that no change explains, since the comparison began. Each is mended in the next round.
+  int64_t differences() const { return differences_; }
+  const std::string& first_difference() const { return first_difference_; }
+
+ private:
+  struct Worker {
+    Link source;
+    Link target;
+  };
+  struct Task;
+
+  void Restart(Collection& collection);
+  void ListIds();
+  std::deque<Task> MakeTasks();
+  void Work(Worker& worker, Task& task, Deadline deadline);
+  void Judge(Collection& collection, bool complete);
+  void NoteDifference(Collection& collection, bson::Value id);
+
+  const bson::Document where_;
+  Throttle throttle_;
+  std::deque<Worker> workers_;
+  std::map<std::string, Collection> collections_;
+  std::optional<IdLister> lister_;  // With `where`: of the first collection that needs a scan.
+  uint64_t time_;                   // Of the last change.
+  uint64_t passed_ = 0;             // See Changes.
+  bool comparing_ = false;
+  int64_t differences_ = 0;
+  std::string first_difference_;
+  std::mutex mutex_;  // Among workers, for what they report.
+  uint64_t read_time_ = 0;
+  Pool pool_{"mirror", kWorkers - 1};
+};
+
+}  // namespace underway::mirror

@@ -1,0 +1,160 @@
+#include "mirror/definitions.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "bson/compare.h"
+#include "bson/decimal.h"
+#include "bson/fields.h"
+#include "bson/json.h"
+
+namespace underway::mirror {
+namespace {
+
+using bson::Field;
+using bson::IsTruthy;
+using bson::View;
+
+enum class Uniqueness { kNone, kPrepared, kUnique };
+
+Uniqueness UniquenessOf(View index) {
+  return IsTruthy(index["unique"])          ? Uniqueness::kUnique
+         : IsTruthy(index["prepareUnique"]) ? Uniqueness::kPrepared
+                                            : Uniqueness::kNone;
+}
+
+std::string_view NameOf(View index) { return ToString(Field(index, "name")); }
+
+std::optional<int64_t> ExpiryOf(View index, bool held = false) {
+  const bson::Value seconds = index["expireAfterSeconds"];
+  if (!seconds.IsNumber()) return std::nullopt;
+  return held ? INT32_MAX : bson::Decimal::FromValue(seconds).ToInt64().value_or(INT32_MAX);
+}
+
+bool SameFields(View a, View b, std::initializer_list<std::string_view> names) {
+  return std::ranges::all_of(names,
+                             [&](auto name) { return bson::Compare(a[name], b[name]) == 0; });
+}
+
+bool SameEntries(View a, View b) {
+  return IsTruthy(a["sparse"]) == IsTruthy(b["sparse"]) &&
+         SameFields(
+             a, b,
+             {"key", "partialFilterExpression", "collation", "weights", "wildcardProjection"});
+}
+
+// Whether collMod can do the rest.
+bool CanBecome(View copy, View original) {
+  return NameOf(copy) == NameOf(original) && SameEntries(copy, original) &&
+         (ExpiryOf(original) || !ExpiryOf(copy)) && UniquenessOf(copy) <= UniquenessOf(original);
+}
+
+bson::Document ToCreate(View original, bool unique, const IndexRules& rules) {
+  bson::Builder out;
+  for (const auto& [name, value] : original) {
+    if (name == "expireAfterSeconds" && rules.hold_expiry) {
+      out.Add(name, INT32_MAX);
+    } else if (name != "ns" && name != "v" && name != "prepareUnique" &&
+               (unique || name != "unique")) {
+      out.Add(name, value);
+    }
+  }
+  return out.Finish();
+}
+
+void AddModifications(View original, View copy, const IndexRules& rules, Indexes& modify) {
+  const auto set = [&](std::string_view option, auto value) {
+    modify.push_back(bson::Builder().Add("name", NameOf(copy)).Add(option, value).Finish());
+  };
+  if (!rules.only_add) {
+    const bool hidden = IsTruthy(original["hidden"]);
+    if (hidden != IsTruthy(copy["hidden"])) set("hidden", hidden);
+    const std::optional<int64_t> expiry = ExpiryOf(original, rules.hold_expiry);
+    if (expiry && expiry != ExpiryOf(copy))
+      set("expireAfterSeconds", static_cast<int32_t>(*expiry));
+  }
+  if (rules.enforce && UniquenessOf(copy) < UniquenessOf(original)) {
+    set(UniquenessOf(copy) == Uniqueness::kNone ? "prepareUnique" : "unique", true);
+  }
+}
+
+// Names do not matter here, since the target has its own.
+void PlanShared(View original, const Indexes& copies, IndexSteps& steps) {
+  const bool unique = IsTruthy(original["unique"]);
+  const auto serves = [&](View copy) {
+    return SameEntries(copy, original) && (!unique || IsTruthy(copy["unique"])) &&
+           ExpiryOf(copy) == ExpiryOf(original);
+  };
+  const auto clashes = [&](View copy) {
+    return NameOf(copy) == NameOf(original) || SameEntries(copy, original);
+  };
+  if (std::ranges::any_of(copies, serves)) return;
+  if (unique || ExpiryOf(original) || std::ranges::any_of(copies, clashes)) {
+    steps.lacking.emplace_back(NameOf(original));
+  } else {
+    steps.create.push_back(ToCreate(original, false, {}));
+  }
+}
+
+}  // namespace
+
+void AddCreateOptions(bson::Builder& create, View options, bool to_underway) {
+  for (const bson::Element& option : options) {
+    if (option.name != "comment") {
+      create.Add(option);
+    } else if (to_underway) {
+      create.AddAll(ToDocument(Field(ToDocument(option), "underwayFormat")));
+    }
+  }
+}
+
+bson::Document OptionChanges(View original, View copy) {
+  static const bson::Document kDefaults = bson::FromJson(R"({
+    "validator": {}, "validationLevel": "strict", "validationAction": "error",
+    "changeStreamPreAndPostImages": {"enabled": false}})");
+  bson::Builder changes;
+  for (const bson::Element& usual : kDefaults) {
+    const auto in = [&](View options) {
+      return options[usual.name].missing() ? usual.value : options[usual.name];
+    };
+    if (!in(original).Identical(in(copy))) changes.Add(usual.name, in(original));
+  }
+  return changes.Finish();
+}
+
+bool SameView(View a, View b) {
+  return a["pipeline"].Identical(b["pipeline"]) && SameFields(a, b, {"viewOn", "collation"});
+}
+
+IndexSteps PlanIndexes(const Indexes& originals, const Indexes& copies, const IndexRules& rules) {
+  IndexSteps steps;
+  for (const View copy : copies) {
+    if (!rules.only_add &&
+        std::ranges::none_of(originals, [&](View original) { return CanBecome(copy, original); })) {
+      steps.drop.emplace_back(NameOf(copy));
+    }
+  }
+  for (const View original : originals) {
+    if (const auto expiry = ExpiryOf(original); expiry && rules.hold_expiry) {
+      bson::Builder index;
+      index.Add("name", NameOf(original)).Add("expireAfterSeconds", static_cast<int32_t>(*expiry));
+      steps.held_expiry.push_back(index.Finish());
+    }
+    const auto copy = std::ranges::find(copies, NameOf(original), NameOf);
+    const bool exists = copy != copies.end();
+    if (rules.shared || (rules.only_add && exists && !CanBecome(*copy, original))) {
+      PlanShared(original, copies, steps);
+    } else if (exists && CanBecome(*copy, original)) {
+      AddModifications(original, *copy, rules, steps.modify);
+    } else {
+      // Relaxed, it would be the same as another index, so it is built only at the end.
+      const auto same = [&](View other) { return SameEntries(other, original); };
+      const bool has_twin =
+          IsTruthy(original["unique"]) && std::ranges::count_if(originals, same) > 1;
+      if (!has_twin || rules.enforce) steps.create.push_back(ToCreate(original, has_twin, rules));
+    }
+  }
+  return steps;
+}
+
+}  // namespace underway::mirror

@@ -1,0 +1,143 @@
+#include "mirror/feed.h"
+
+#include <charconv>
+
+#include "base/pool.h"
+#include "bson/fields.h"
+
+namespace underway::mirror {
+namespace {
+
+using bson::Field;
+using bson::Type;
+
+// An idle stream answers this often. A pause of the source's writes lasts at least as long.
+constexpr int kPollMs = 25;
+constexpr int kBatchEvents = 10'000;
+// Past this, the stream waits for the mirror.
+constexpr size_t kMaxBytes = 8 << 20;
+constexpr size_t kIdOverheadBytes = 80;
+// An idle MongoDB logs something every 10 to 20 s.
+constexpr int64_t kLongestSilenceMs = 21'000;
+constexpr auto kRetryPause = std::chrono::milliseconds(50);
+
+// Both kinds of token begin with a tag and the cluster time, in hexadecimal.
+uint64_t TimeOf(bson::View token) {
+  const std::string_view text = ToString(Field(token, "_data"));
+  uint64_t time = 0;
+  if (text.size() < 18 || !text.starts_with("82") ||
+      std::from_chars(text.data() + 2, text.data() + 18, time, 16).ec != std::errc()) {
+    Fail(Code::kProtocolError, "the source's resume tokens are of an unknown kind");
+  }
+  return time;
+}
+
+}  // namespace
+
+Feed::Feed(const Set& source, const Scope& scope, Checkpoint from)
+    : source_(source),
+      scope_{.database = scope.database},
+      position_(std::move(from)),
+      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+
+bool Feed::HasLostHistory(const Error& error) {
+  constexpr Code kCappedPositionLost{136};
+  return error.code() == Code::kChangeStreamHistoryLost ||
+         error.code() == Code::kChangeStreamFatalError || error.code() == kCappedPositionLost;
+}
+
+std::optional<Changes> Feed::Take(Clock::duration patience) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, patience, [this] { return changes_ || error_; });
+  changed_.notify_all();
+  if (!changes_ && error_) throw Error(*std::exchange(error_, std::nullopt));
+  bytes_ = 0;
+  return std::exchange(changes_, std::nullopt);
+}
+
+void Feed::Run(const std::stop_token& stop) {
+  NameThread("mirror-feed");
+  Link source(source_, stop);
+  do {
+    try {
+      Follow(source, stop);
+    } catch (const Error& error) {
+      if (client::MayRetry(error) || error.code() == Code::kCursorNotFound ||
+          error.code() == Code::kCursorKilled || error.code() == Code::kInterrupted)
+        continue;
+      std::unique_lock lock(mutex_);
+      error_ = error;
+      changed_.notify_all();
+      changed_.wait(lock, stop, [this] { return !error_; });
+    }
+  } while (Sleep(stop, kRetryPause));
+}
+
+// Returns when a dropped database has ended the stream, or its member no longer leads.
+void Feed::Follow(Link& source, const std::stop_token& stop) {
+  bson::Builder open = Command("aggregate", 1);
+  open.Open("cursor").Add("batchSize", kBatchEvents).Close().OpenArray("pipeline");
+  open.PushOpen().Open("$changeStream").Add("showExpandedEvents", true);
+  if (scope_.database.empty()) open.Add("allChangesForCluster", true);
+  position_.token.empty() ? open.Add("startAtOperationTime", bson::Timestamp{position_.time})
+                          : open.Add("startAfter", position_.token);
+  open.Close().Close().PushOpen().Open("$project");
+  for (const char* field :
+       {"operationType", "clusterTime", "wallTime", "collectionUUID", "ns", "to", "documentKey"}) {
+    open.Add(field, 1);
+  }
+  client::Cursor cursor(source, scope_.database.empty() ? "admin" : scope_.database,
+                        open.Close().Close().Close().Finish());
+  const bson::Document more = Command("batchSize", kBatchEvents).Add("maxTimeMS", kPollMs).Finish();
+  do {
+    Keep(cursor, stop);
+  } while (cursor.address() == source.Leader() && cursor.Advance(more));
+}
+
+void Feed::Keep(const client::Cursor& cursor, const std::stop_token& stop) {
+  const int64_t now_ms = WallMillis();
+  const bson::View token = ToDocument(cursor["postBatchResumeToken"]);
+  const uint64_t passed = TimeOf(token);
+  std::unique_lock lock(mutex_);
+  if (!changed_.wait(lock, stop, [this] { return bytes_ < kMaxBytes; })) return;
+  Changes& changes = changes_ ? *changes_ : changes_.emplace(Changes{.end = position_});
+  changes.as_of_ms = std::min(now_ms, static_cast<int64_t>(passed >> 32) * 1000 -
+                                          source_.clock_ahead_ms + kLongestSilenceMs);
+  for (const bson::Element& event : cursor.batch()) Keep(ToDocument(event), changes);
+  position_.token = bson::Document(token);
+  changes.end = position_;
+  changes.passed = passed;
+  changed_.notify_all();
+}
+
+void Feed::Keep(bson::View event, Changes& changes) {
+  const auto database = [&](std::string_view field) {
+    const auto ns = bson::Optional(event, field, bson::ToDocument);
+    return ns ? ToString(Field(*ns, "db")) : std::string_view();
+  };
+  const bson::Value time = event["clusterTime"];
+  const bson::Value wall = event["wallTime"];
+  if (!time.is(Type::kTimestamp)) Fail(Code::kProtocolError, "a change has no cluster time");
+  if (wall.is(Type::kDate)) changes.as_of_ms = wall.AsDate() - source_.clock_ahead_ms;
+  if (!Scope().Covers(database("ns")) && event["to"].missing()) return;
+  position_.time = std::max(position_.time, time.AsTimestamp());
+  ++changes.count;
+  bytes_ += kIdOverheadBytes;
+  const auto key = bson::Optional(event, "documentKey", bson::ToDocument);
+  changes.catalog_changed |= !key;
+  if (!key && event["collectionUUID"].missing()) return;
+  const std::string_view uuid = ToBinary(Field(event, "collectionUUID"));
+  auto found = changes.collections.find(uuid);
+  if (found == changes.collections.end())
+    found = changes.collections.try_emplace(std::string(uuid)).first;
+  Changes::OfCollection& collection = found->second;
+  if (key) {
+    Add(collection.ids, (*key)["_id"]);
+    bytes_ += 2 * key->bytes().size();
+  } else {
+    collection.redefined = true;
+    collection.changed_database |= !event["to"].missing() && database("to") != database("ns");
+  }
+}
+
+}  // namespace underway::mirror

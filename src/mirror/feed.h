@@ -1,0 +1,59 @@
+// Reads the source's change stream on a thread of its own, and keeps only what has changed: not
+// how.
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "mirror/state.h"
+
+namespace underway::mirror {
+
+// All the changes between two checkpoints.
+struct Changes {
+  struct OfCollection {
+    Ids ids;
+    bool redefined = false;
+    bool changed_database = false;  // So the stream may have missed its changes.
+  };
+
+  std::map<std::string, OfCollection, std::less<>> collections;  // By the bytes of their UUIDs.
+  bool catalog_changed = false;
+  int64_t count = 0;
+  Checkpoint end;
+  uint64_t passed = 0;   // No later change has an earlier cluster time.
+  int64_t as_of_ms = 0;  // When the source was at `end`, by this machine's clock. For display.
+};
+
+class Feed {
+ public:
+  Feed(const Set& source, const Scope& scope, Checkpoint from);
+
+  // What has come since the last call. Nothing if the source gave no news within `patience`. It
+  // outlasts failovers, but throws any other error of the stream, and tries again at the next call.
+  std::optional<Changes> Take(Clock::duration patience);
+
+  static bool HasLostHistory(const Error& error);
+
+ private:
+  void Run(const std::stop_token& stop);
+  void Follow(Link& source, const std::stop_token& stop);
+  void Keep(const client::Cursor& cursor, const std::stop_token& stop);
+  void Keep(bson::View event, Changes& changes);
+
+  const Set source_;
+  const Scope scope_;
+  Checkpoint position_;  // The thread's own.
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::optional<Changes> changes_;
+  size_t bytes_ = 0;
+  std::optional<Error> error_;
+  std::jthread thread_;
+};
+
+}  // namespace underway::mirror

@@ -1,0 +1,49 @@
+// Keeps the target's indexes equal to the source's, on a thread of its own, since a build may take
+// hours. A collection gets its indexes once it is copied: a build is far cheaper than their upkeep.
+#pragma once
+
+#include <future>
+#include <optional>
+#include <thread>
+
+#include "mirror/copier.h"
+#include "mirror/definitions.h"
+
+namespace underway::mirror {
+
+class Indexer {
+ public:
+  Indexer(Set source, Set target, Control control, Copier& copier);
+
+  // Takes the outcome of the work that has ended, and starts what is due. Throws Halt for a failure
+  // that has lasted.
+  void Poll();
+  // Everything is to be looked at again, with unique indexes on or not.
+  void Invalidate(std::optional<bool> enforce = std::nullopt);
+
+  bool running() const { return outcome_.valid(); }
+  bool settled() const;
+
+ private:
+  struct Job {
+    std::string ns;
+    IndexRules rules;
+    Indexes held_expiry;
+  };
+
+  void Collect();
+  std::optional<Error> Run(const std::stop_token& stop);
+
+  const Set source_;
+  const Set target_;
+  const Control control_;
+  Copier& copier_;
+  bool enforce_ = false;
+  int failures_ = 0;  // In a row.
+  Deadline resume_at_;
+  std::map<std::string, Job> jobs_;  // By UUID. The thread has them while it runs.
+  std::future<std::optional<Error>> outcome_;
+  std::jthread thread_;
+};
+
+}  // namespace underway::mirror

@@ -1,0 +1,136 @@
+#include "mirror/link.h"
+
+#include "bson/record.h"
+
+namespace underway::mirror {
+namespace {
+
+using bson::Field;
+
+// MongoDB does not retry this command's own write conflicts.
+bson::Document SetBlockMode(client::Client& client, bool on) {
+  bson::Document reply;
+  client.Retry([&] {
+    try {
+      reply = client.Run("admin", Command("setUserWriteBlockMode", 1).Add("global", on).Finish());
+    } catch (const Error& error) {
+      if (error.code() != Code::kWriteConflict) throw;
+      throw Error(Code::kExceededTimeLimit, error.what());
+    }
+  });
+  return reply;
+}
+
+}  // namespace
+
+Set Set::Connect(const client::Uri& uri) {
+  client::Client client(uri);
+  const bson::Document hello = client.Run("admin", Command("hello", 1).Finish());
+  const bson::Value clock = hello["localTime"];
+  if (hello["setName"].missing() || !clock.is(bson::Type::kDate)) {
+    throw Halt("{} is not a member of a replica set", uri.hosts.front());
+  }
+  Set set{.topology = client.topology(),
+          .name = std::string(ToString(Field(hello, "setName"))),
+          .clock_ahead_ms = clock.AsDate() - WallMillis()};
+  set.is_underway = client.IsUnderway();
+  try {
+    if (set.is_underway) {
+      Link(set).Blocks();  // A lesser user would see only some of the databases.
+      set.id = Hex(hello["setHash"].bytes());
+    } else {
+      const bson::Document reply = client.Run("admin", Command("replSetGetConfig", 1).Finish());
+      set.id = Hex(ToDocument(Field(ToDocument(Field(reply, "config")), "settings"))["replicaSetId"]
+                       .bytes());
+    }
+  } catch (const Error& error) {
+    if (error.code() == Code::kCommandNotFound) {
+      throw Halt("upgrade the set {} to release 0.6.0 or later first", set.name);
+    }
+    if (error.code() != Code::kUnauthorized) throw;
+    Fail(error.code(), "log in to the set {} as a user with the role root: {}", set.name,
+         error.what());
+  }
+  return set;
+}
+
+void Link::UsePass(std::string pass, std::function<void(Link&)> check) {
+  pass_ = std::move(pass);
+  if (!set_.is_underway) check_pass_ = std::move(check);
+}
+
+// With a login, MongoDB goes by the user's roles.
+void Link::AddPass(std::string_view pass, bson::Builder& command) const {
+  if (!set_.is_underway) {
+    if (topology()->uri().user.empty()) command.Add("mayBypassWriteBlocking", true);
+  } else if (!pass.empty()) {
+    command.Open("comment").Add(catalog::kPassInComment, pass).Close();
+  }
+}
+
+void Link::Change(std::string_view database, bson::Builder& command) {
+  AddPass(pass_, command.Open("writeConcern").Add("w", "majority").Close());
+  if (check_pass_) check_pass_(*this);
+  Run(database, command.Finish());
+}
+
+void Link::Drop(const Namespace& ns) {
+  bson::Builder command = Command("drop", ns.collection);
+  Change(ns.database, command);
+}
+
+bson::Document Link::WriteEach(std::string_view verb, const Namespace& ns,
+                               client::Statements statements) {
+  bson::Builder command = Command(verb, ns.collection);
+  command.Add("ordered", false).Add("bypassDocumentValidation", true);
+  // The mirror's own records outlast its block.
+  AddPass(Scope().Covers(ns.database) ? pass_ : "", command.Add("bypassEmptyTsReplacement", true));
+  in_doubt_ = true;
+  bson::Document reply = Write(ns.database, command.Finish(), statements);
+  in_doubt_ = false;
+  return reply;
+}
+
+bool Link::HasMatch(const Namespace& ns, bson::View filter) {
+  bson::Builder find = Command("find", ns.collection);
+  find.Add("filter", filter).Open("projection").Add("_id", 1).Close().Add("limit", 1);
+  return !client::Cursor(*this, ns.database, find.Add("singleBatch", true).Finish())
+              .batch()
+              .empty();
+}
+
+uint64_t Link::CommittedTime() {
+  bson::Builder find = Command("find", "none");
+  find.Add("singleBatch", true).Open("readConcern").Add("level", "majority").Close();
+  return client::OperationTime(Run("admin", find.Finish()));
+}
+
+std::vector<catalog::WriteBlock> Link::Blocks() {
+  std::vector<catalog::WriteBlock> blocks;
+  if (set_.is_underway) {
+    ForEach("admin", Command("listWriteBlocks", 1).Finish(), [&](bson::View block) {
+      blocks.push_back(bson::record::GetFields<catalog::WriteBlock>(block));
+    });
+    return blocks;
+  }
+  constexpr int kEnabled = 2;
+  const bson::Document status = Run("admin", Command("serverStatus", 1).Finish());
+  if (client::NumberIn(ToDocument(Field(status, "repl")), "userWriteBlockMode") == kEnabled) {
+    blocks.emplace_back();
+  }
+  return blocks;
+}
+
+uint64_t Link::SetBlock(const catalog::WriteBlock& block) {
+  bson::Builder command;
+  bson::record::Put(command, "setWriteBlock", block);
+  return client::OperationTime(set_.is_underway ? Run("admin", command.Finish())
+                                                : SetBlockMode(*this, true));
+}
+
+void Link::LiftBlock(const std::string& name) {
+  set_.is_underway ? Run("admin", Command("liftWriteBlock", name).Finish())
+                   : SetBlockMode(*this, false);
+}
+
+}  // namespace underway::mirror

@@ -1,0 +1,77 @@
+// One end of a mirror, which is a set of Underway or of MongoDB.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "catalog/write_block.h"
+#include "client/client.h"
+
+namespace underway::mirror {
+
+using catalog::Scope;
+using client::Command;
+using client::Namespace;
+
+// A failure that no retry mends.
+class Halt : public Error {
+ public:
+  template <class... Args>
+  explicit Halt(fmt::format_string<Args...> format, Args&&... args)
+      : Error(Code::kOperationFailed, fmt::format(format, std::forward<Args>(args)...)) {}
+};
+
+struct Set {
+  // Throws unless it is a replica set, and the user administers it.
+  static Set Connect(const client::Uri& uri);
+
+  std::shared_ptr<const client::Topology> topology;
+  bool is_underway = false;
+  std::string name;
+  std::string id;              // Tells it from any other set.
+  int64_t clock_ahead_ms = 0;  // Of this machine's. For display.
+};
+
+// Not thread-safe: each thread has links of its own.
+class Link : public client::Client {
+ public:
+  explicit Link(const Set& set, std::stop_token stop = {})
+      : Client(set.topology, std::move(stop)), set_(set) {}
+
+  const Set& set() const { return set_; }
+
+  // Lets Change and WriteEach through a write block. MongoDB has no passes, so there `check` runs
+  // just before each Change, and throws if the pass is void.
+  void UsePass(std::string pass, std::function<void(Link&)> check = nullptr);
+  // A change of the catalog. It waits for a majority.
+  void Change(std::string_view database, bson::Builder& command);
+  void Drop(const Namespace& ns);
+  // Returns the reply, with any errors of single statements.
+  bson::Document WriteEach(std::string_view verb, const Namespace& ns,
+                           client::Statements statements);
+  // Whether the last WriteEach failed, and so may yet take effect.
+  bool in_doubt() const { return in_doubt_; }
+
+  bool HasMatch(const Namespace& ns, bson::View filter);
+  // A cluster time that a majority has reached, past every write that it has acknowledged.
+  uint64_t CommittedTime();
+
+  // MongoDB has one block at most, of all its data and with no name.
+  std::vector<catalog::WriteBlock> Blocks();
+  // Returns a cluster time after every write that the block has let through.
+  uint64_t SetBlock(const catalog::WriteBlock& block);
+  void LiftBlock(const std::string& name);
+
+ private:
+  void AddPass(std::string_view pass, bson::Builder& command) const;
+
+  Set set_;
+  std::string pass_;
+  std::function<void(Link&)> check_pass_;
+  bool in_doubt_ = false;
+};
+
+}  // namespace underway::mirror

@@ -1,0 +1,44 @@
+// Decides how a mirror starts: afresh, from where it was, or as the way back of one that finished.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "mirror/state.h"
+
+namespace underway::mirror {
+
+struct Options {
+  Scope scope;
+  bool users = true;
+  int64_t docs_per_second = 0;  // Of the copy and the comparison. 0 is unlimited.
+};
+
+struct Obstacle {
+  std::string problem;
+  std::string remedy;
+};
+
+struct Plan {
+  enum class Kind { kFresh, kWayBack, kResume, kFinished };
+
+  Kind kind = Kind::kFresh;
+  std::optional<Control> last;  // The target's latest mirror.
+  Control control;
+  Contents contents;
+  uint64_t start_time = 0;  // Of a way back.
+  std::vector<Obstacle> obstacles;
+  std::vector<std::string> notes;
+};
+
+// It changes nothing that lasts. A mirror that resumes is checked for obstacles only if `thorough`.
+Plan MakePlan(Link& source, Link& target, const Options& options, bool thorough);
+
+// Whether the old source still refuses writes, as the mirror that finished left it.
+bool StillBlocks(Link& source, const Control& finished);
+
+// Records the plan, and makes this process the mirror's one writer. Returns its control record.
+Control TakeOver(Link& source, Link& target, const Plan& plan);
+
+}  // namespace underway::mirror

@@ -1,0 +1,317 @@
+#include "mirror/run.h"
+
+#include <algorithm>
+
+#include "mirror/copier.h"
+#include "mirror/cutover.h"
+#include "mirror/indexer.h"
+#include "mirror/reporter.h"
+#include "mirror/schema.h"
+#include "mirror/users.h"
+#include "mirror/write_results.h"
+
+namespace underway::mirror {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kIdleWait = 100ms;
+constexpr auto kSaveInterval = 500ms;
+// Views and users change with no event.
+constexpr auto kListingInterval = 2s;
+constexpr auto kFailurePause = 100ms;
+// In a row. A single one may come of a change to the source that is still on its way.
+constexpr int kMostFailures = 30;
+// With more, the source's writes are stopped only once the lag falls no further.
+constexpr int64_t kShortLagMs = 200;
+
+class Runner {
+ public:
+  Runner(const Set& source, const Set& target, const Control& control, const Options& options,
+         const Display& display, const std::stop_token& stop)
+      : options_(options),
+        display_(display),
+        stop_(stop),
+        own_(control),
+        control_(control),
+        reporter_(target, control.id, display),
+        source_(source, stop),
+        target_(Owned(Link(target, stop))),
+        checkpoint_(LoadRecord<Checkpoint>(target_, control.id)),
+        contents_(LoadRecord<Contents>(target_, control.id)),
+        as_of_ms_(static_cast<int64_t>(checkpoint_.time >> 32) * 1000 - source.clock_ahead_ms),
+        copier_(source, target, control, contents_.pairs, checkpoint_.time, options.docs_per_second,
+                stop),
+        indexer_(source, target, control, copier_) {}
+
+  // Returns once the copies have agreed. Throws Code::kInterrupted at a stop.
+  void Run() {
+    std::string trouble;
+    for (int failures = 0; !control_.passed();) {
+      try {
+        Step();
+        failures = 0;
+        trouble.clear();
+      } catch (const Halt&) {
+        throw;
+      } catch (const Error& error) {
+        list_at_ = {};
+        const bool renamed = error.code() == Code::kCollectionUUIDMismatch;
+        if (!renamed && !client::MayRetry(error) && ++failures == kMostFailures) throw;
+        if (!Sleep(stop_, renamed ? 5ms : kFailurePause)) throw;
+        if (!renamed && std::exchange(trouble, error.what()) != error.what()) {
+          display_.say("Trying again after: " + trouble);
+        }
+      }
+    }
+  }
+
+  bool has_blocked() const { return pause_ && pause_->blocks_source; }
+
+ private:
+  Link Owned(Link target) const {
+    Authorize(target, own_);
+    TakeSession(target, own_, Copier::kWorkers);
+    return target;
+  }
+
+  void Step() {
+    Obey();
+    if (control_.passed()) return;
+    TakeChanges();
+    if (Clock::now() >= list_at_) MatchSchema();
+    copier_.Round();
+    as_of_ms_ = taken_as_of_ms_;
+    if (Clock::now() >= save_at_) Save();
+    indexer_.Poll();
+    if (control_.finishing()) Advance();
+    Report();
+  }
+
+  void Obey() {
+    const std::optional<Control> now = LoadControl(target_);
+    CheckOwner(own_, now);
+    if (now->revision > control_.revision) control_ = *now;
+    if (control_.passed()) return;
+    const int64_t comparison = control_.finishing() ? control_.comparisons : 0;
+    if (comparison != comparison_) {
+      copier_.SetComparing(comparison != 0);
+      comparison_ = comparison;
+      enforcing_ = false;
+      indexer_.Invalidate(enforcing_);
+    }
+    if (control_.stage != Stage::kStopping) {
+      if (control_.blocks_source || has_blocked())
+        ReleaseSource(source_, target_, own_.id, has_blocked());
+      pause_.reset();
+    } else if (!pause_ || pause_->number != control_.pauses || pause_->time == 0) {
+      StopSource();
+    }
+  }
+
+  void StopSource() {
+    if (!pause_ || pause_->number != control_.pauses)
+      pause_ = {control_.pauses, Clock::now(), control_.blocks_source};
+    const uint64_t time = source_.SetBlock(control_.SourceBlock());
+    CopyWriteResults();
+    if (HasJobs(source_, own_.scope)) return GiveUp("a job began in the source just then");
+    // A build may have committed in between.
+    pause_->time = source_.set().is_underway ? source_.CommittedTime() : time;
+    list_at_ = {};
+  }
+
+  void CopyWriteResults() {
+    if (!own_.scope.where.empty()) write_results_.Copy(source_, target_);
+  }
+
+  void TakeChanges() {
+    if (!feed_) feed_.emplace(source_.set(), own_.scope, checkpoint_);
+    std::optional<Changes> changes;
+    try {
+      changes = feed_->Take(copier_.scanning() || Clock::now() >= list_at_ ? 0ms : kIdleWait);
+    } catch (const Error& error) {
+      if (!Feed::HasLostHistory(error)) throw Halt("cannot follow the source: {}", error.what());
+      checkpoint_ = {source_.CommittedTime()};
+      feed_.reset();
+      copier_.CopyAllAgain(checkpoint_.time);
+      display_.say(
+          "The source no longer has the history that this mirror needs, so all is read "
+          "again, and what differs is copied.");
+    }
+    if (!changes) return;
+    checkpoint_ = changes->end;
+    passed_ = changes->passed;
+    taken_as_of_ms_ = changes->as_of_ms;
+    changes_ += changes->count;
+    if (changes->catalog_changed) list_at_ = {};
+    copier_.Add(std::move(*changes));
+  }
+
+  void MatchSchema() {
+    const Clock::time_point began = Clock::now();
+    const std::vector<Pair> before = copier_.Pairs();
+    // The indexer goes by names, which may now be other collections'.
+    const auto on_move = [this] {
+      if (indexer_.running()) indexer_.Invalidate();
+      may_have_strays_ |= indexer_.running();
+    };
+    copier_.SetPairs(MatchCollections(source_, target_, own_.scope, before, on_move));
+    if (!std::ranges::equal(contents_.pairs, copier_.Pairs(), {}, &Pair::target_uuid,
+                            &Pair::target_uuid)) {
+      SaveContents();
+    }
+    if (options_.users && own_.scope.where.empty()) {
+      MatchUsers(source_, target_, own_.scope, contents_.users, [this] { SaveContents(); });
+    }
+    may_have_strays_ &= indexer_.running();
+    list_at_ =
+        Clock::now() + std::max<Clock::duration>(kListingInterval, 10 * (Clock::now() - began));
+  }
+
+  void SaveContents() {
+    Contents next{copier_.Pairs(), contents_.users};
+    SaveRecord(target_, own_.id, next);
+    contents_.pairs = std::move(next.pairs);
+  }
+
+  // The checkpoint relies on the contents, so it comes second.
+  void Save() {
+    if (contents_.pairs != copier_.Pairs()) SaveContents();
+    SaveRecord(target_, own_.id, checkpoint_);
+    save_at_ = Clock::now() + kSaveInterval;
+  }
+
+  void Advance() {
+    const int64_t lag_ms = WallMillis() - as_of_ms_;
+    const bool falling = lag_ms < std::exchange(last_lag_ms_, lag_ms);
+    const bool close =
+        lag_ms < kShortLagMs || (!falling && 10 * lag_ms < control_.longest_pause_ms);
+    if (!enforcing_ && !copier_.copying() && close) indexer_.Invalidate(enforcing_ = true);
+    if (copier_.settled() && copier_.differences() > 0) {
+      copier_.Round();
+      return GiveUp(fmt::format(
+          "the target differed in {} document(s), such as {}. They have been copied again",
+          copier_.differences(), copier_.first_difference()));
+    }
+    if (may_have_strays_ && !indexer_.running()) list_at_ = {};
+    const bool equal = enforcing_ && copier_.settled() && indexer_.settled() && !may_have_strays_;
+    if (control_.stage == Stage::kStopping) return Conclude(equal);
+    if (control_.stage == Stage::kComparing && equal && close && !HasJobs(source_, own_.scope)) {
+      CopyWriteResults();
+      MoveTo(Stage::kReady, [](Control&) {});
+    }
+  }
+
+  void Conclude(bool equal) {
+    if (checkpoint_.time > pause_->time && own_.scope.where.empty()) {
+      GiveUp(
+          "the source took a write in spite of its block. MongoDB lets the roles root and "
+          "restore through, so give applications other users");
+    } else if (equal && passed_ >= pause_->time && !copier_.has_unwritten()) {
+      Save();  // For the way back.
+      MoveTo(Stage::kAgreed,
+             [time = target_.CommittedTime()](Control& now) { now.agreed_at = time; });
+    } else if (Clock::now() - pause_->began >
+               std::chrono::milliseconds(control_.longest_pause_ms)) {
+      GiveUp(kPauseTooLong);
+    }
+  }
+
+  // Unless another process has changed the record since this one looked.
+  void MoveTo(Stage stage, const std::function<void(Control&)>& edit) {
+    control_ = Update(target_, own_.id, [&](Control& now) {
+      now.stage = stage;
+      edit(now);
+      return now.revision == control_.revision;
+    });
+  }
+
+  void GiveUp(std::string_view why) {
+    MoveTo(Stage::kRunning, [&](Control& now) { now.failure = why; });
+    display_.say(fmt::format("The finish has failed: {}.", why));
+  }
+
+  void Report() {
+    const bool copying = copier_.copying();
+    Status status{.copying = copying, .changes = changes_};
+    for (const auto& [uuid, collection] : copier_.collections()) {
+      status.copying |= !collection.pair.indexed;
+      if (!copier_.scanning()) continue;
+      status.done += copying ? collection.pair.copied : collection.compared;
+      status.total += collection.pair.documents;
+    }
+    status.activity = copying               ? "copying"
+                      : copier_.scanning()  ? "comparing"
+                      : !indexer_.settled() ? "building indexes"
+                      : control_.stage == Stage::kComparing
+                          ? "waiting to catch up, or for the source's jobs"
+                          : "following";
+    reporter_.Report(std::move(status), as_of_ms_);
+  }
+
+  struct Pause {
+    int64_t number = 0;
+    Clock::time_point began;
+    bool blocks_source = false;
+    uint64_t time = 0;  // Every write of the source is before it. 0 until that is known.
+  };
+
+  const Options& options_;
+  const Display& display_;
+  const std::stop_token stop_;
+  const Control own_;  // As this process took it.
+  Control control_;
+  Reporter reporter_;
+  Link source_;
+  Link target_;
+  Checkpoint checkpoint_;  // Of the changes that the copier has been given.
+  Contents contents_;      // Its pairs are as they were saved.
+  int64_t as_of_ms_;
+  int64_t taken_as_of_ms_ = as_of_ms_;
+  int64_t last_lag_ms_ = INT64_MAX;
+  uint64_t passed_ = 0;
+  int64_t changes_ = 0;
+  Copier copier_;
+  Indexer indexer_;
+  std::optional<Feed> feed_;
+  WriteResults write_results_;
+  Deadline list_at_;
+  Deadline save_at_;
+  int64_t comparison_ = 0;        // The number of the one under way, or 0.
+  bool enforcing_ = false;        // Unique indexes, for that comparison.
+  bool may_have_strays_ = false;  // A build makes its collection again if that has just gone.
+  std::optional<Pause> pause_;
+};
+
+}  // namespace
+
+bool Run(const Set& source_set, const Set& target_set, const Plan& plan, const Options& options,
+         const Display& display, const std::stop_token& stop) {
+  Link source(source_set), target(target_set);
+  const Control own =
+      plan.kind == Plan::Kind::kFinished ? plan.control : TakeOver(source, target, plan);
+  std::optional<Runner> runner;
+  try {
+    if (!own.passed()) runner.emplace(source_set, target_set, own, options, display, stop).Run();
+  } catch (const Error& error) {
+    // No finish can pass without this process, and the source must not stay blocked.
+    try {
+      const auto is_own = [&](const Control& now) { return now.epoch == own.epoch; };
+      FailFinish(source, target, own.id,
+                 stop.stop_requested() ? "`mirror run` was stopped" : error.what(), is_own);
+      if (runner && runner->has_blocked()) ReleaseSource(source, target, own.id, /*was_late=*/true);
+      OpenTarget(target, own.id);
+    } catch (const Error& second) {
+      if (runner && runner->has_blocked()) {
+        display.say(
+            fmt::format("The source may refuse writes until `mirror abort`: {}", second.what()));
+      }
+    }
+    if (!stop.stop_requested()) throw;
+    return false;
+  }
+  OpenTarget(target, own.id);
+  return true;
+}
+
+}  // namespace underway::mirror

@@ -1,0 +1,256 @@
+#include "mirror/schema.h"
+
+#include <algorithm>
+
+#include "bson/fields.h"
+
+namespace underway::mirror {
+namespace {
+
+using bson::Field;
+
+std::map<std::string, std::string> NamesByUuid(const Listing& listing) {
+  std::map<std::string, std::string> names;
+  for (const auto& [ns, listed] : listing) {
+    if (!listed.is_view) names[listed.uuid] = ns;
+  }
+  return names;
+}
+
+std::string DatabaseOf(const std::string& ns) { return Namespace::Parse(ns).database; }
+
+// Keeps `copies_` equal to the target's listing as it goes.
+class Matcher {
+ public:
+  Matcher(Link& source, Link& target, const Scope& scope, const std::function<void()>& on_move)
+      : target_(target),
+        on_move_(on_move),
+        scope_(scope),
+        originals_(List(source, {.database = scope.database})),
+        copies_(List(target, scope)) {}
+
+  std::vector<Pair> Run(const std::vector<Pair>& known) {
+    for (const auto& [ns, original] : originals_) {
+      if (!scope_.Covers(ns)) {
+        throw Halt("the source now has {}, a name that the target uses: rename or drop it", ns);
+      }
+      CheckKind(ns, original);
+    }
+    KeepOrDrop(known);
+    if (scope_.where.empty()) {
+      DropStrays();
+      Rename();
+    }
+    CreateMissing();
+    std::vector<Pair> pairs;
+    for (auto& [ns, pair] : pairs_) {
+      if (scope_.where.empty()) Alter(ns);
+      pairs.push_back(std::move(pair));
+    }
+    return pairs;
+  }
+
+ private:
+  // MongoDB would give a collection another UUID in another database, so that one is copied again.
+  void KeepOrDrop(const std::vector<Pair>& known) {
+    auto source_names = NamesByUuid(originals_);
+    auto target_names = NamesByUuid(copies_);
+    for (const Pair& pair : known) {
+      const std::string& ns = source_names[pair.source_uuid];
+      const std::string& copy = target_names[pair.target_uuid];
+      if (!scope_.where.empty() && ns != pair.ns) {
+        throw Halt(
+            "{} was dropped or renamed in the source, which a move of one firm cannot follow: "
+            "run `mirror abort --discard`, and begin again",
+            pair.ns);
+      }
+      if (copy.empty()) continue;
+      if (scope_.where.empty() ? !ns.empty() && DatabaseOf(ns) == DatabaseOf(copy) : ns == copy) {
+        pairs_[ns] = {ns, pair.source_uuid, pair.target_uuid, pair.shared};
+      } else if (scope_.where.empty()) {
+        Drop(copy);
+      }
+    }
+  }
+
+  // An empty collection of the right name stays, with the storage format that it was given.
+  void DropStrays() {
+    std::set<std::string> paired;
+    for (const auto& [ns, pair] : pairs_) paired.insert(pair.target_uuid);
+    for (const auto& [ns, copy] : Listing(copies_)) {
+      if (paired.contains(copy.uuid)) continue;
+      if (!copy.is_view && target_.HasMatch(Namespace::Parse(ns), {})) {
+        throw Halt("{} has documents in the target that the mirror did not write", ns);
+      }
+      const auto original = originals_.find(ns);
+      if (original == originals_.end() || original->second.is_view != copy.is_view ||
+          pairs_.contains(ns) || !SameView(original->second.options, copy.options)) {
+        Drop(ns);
+      }
+    }
+  }
+
+  // By way of spare names, since collections may have swapped theirs.
+  void Rename() {
+    const auto names = NamesByUuid(copies_);
+    std::map<std::string, std::string> spare_names;
+    for (const auto& [ns, pair] : pairs_) {
+      const std::string& now = names.at(pair.target_uuid);
+      if (now == ns) continue;
+      const std::string& spare = spare_names[ns] =
+          DatabaseOf(ns) + "." + OwnCollection(pair.target_uuid);
+      if (now != spare) Rename(now, spare);
+    }
+    for (const auto& [ns, spare] : spare_names) Rename(spare, ns);
+  }
+
+  void CreateMissing() {
+    std::set<std::string> created;
+    for (const auto& [ns, original] : originals_) {
+      if (copies_.contains(ns)) continue;
+      Create(target_, Namespace::Parse(ns), original.options);
+      created.insert(ns);
+    }
+    if (!created.empty()) copies_ = List(target_, scope_);
+    for (const auto& [ns, original] : originals_) {
+      if (original.is_view || pairs_.contains(ns)) continue;
+      const std::string& uuid = copies_[ns].uuid;
+      if (uuid.empty()) Fail(Code::kNamespaceNotFound, "{} is not a collection in the target", ns);
+      const bool shared = !scope_.where.empty() && target_.HasMatch(Namespace::Parse(ns), {});
+      pairs_[ns] = {ns, original.uuid, uuid, shared};
+    }
+  }
+
+  void Alter(const std::string& name) {
+    const bson::Document changes =
+        OptionChanges(originals_.at(name).options, copies_[name].options);
+    if (changes.empty()) return;
+    const Namespace ns = Namespace::Parse(name);
+    target_.Change(ns.database, Command("collMod", ns.collection).AddAll(changes));
+  }
+
+  void Drop(const std::string& ns) {
+    on_move_();
+    target_.Drop(Namespace::Parse(ns));
+    copies_.erase(ns);
+  }
+
+  void Rename(const std::string& from, const std::string& to) {
+    on_move_();
+    target_.Change("admin", Command("renameCollection", from).Add("to", to));
+    copies_[to] = std::move(copies_.extract(from).mapped());
+  }
+
+  Link& target_;
+  const std::function<void()>& on_move_;
+  const Scope& scope_;
+  const Listing originals_;
+  Listing copies_;
+  std::map<std::string, Pair> pairs_;  // By namespace.
+};
+
+}  // namespace
+
+Listing List(Link& link, const Scope& scope) {
+  std::vector<std::string> databases = {scope.database};
+  if (scope.database.empty()) {
+    bson::Builder list = Command("listDatabases", 1);
+    list.Add("nameOnly", true).Add("authorizedDatabases", false);
+    const bson::Document reply = link.Run("admin", list.Finish());
+    databases.clear();
+    for (const bson::Element& each : ToArray(Field(reply, "databases"))) {
+      databases.emplace_back(ToString(Field(ToDocument(each), "name")));
+    }
+  }
+  Listing listing;
+  for (const std::string& database : databases) {
+    if (!scope.Covers(database)) continue;
+    link.ForEach(database, Command("listCollections", 1).Finish(), [&](bson::View entry) {
+      const std::string_view name = ToString(Field(entry, "name"));
+      const std::string ns = fmt::format("{}.{}", database, name);
+      if (!scope.Covers(ns) || name == "system.views" || name == "system.profile" ||
+          name.starts_with("system.buckets.")) {
+        return;
+      }
+      const auto uuid = bson::Optional(ToDocument(Field(entry, "info")), "uuid", bson::ToBinary);
+      listing[ns] = {Hex(uuid.value_or("")), ToString(Field(entry, "type")) == "view",
+                     bson::Document(ToDocument(Field(entry, "options")))};
+    });
+  }
+  return listing;
+}
+
+Indexes ListIndexes(Link& link, const Namespace& ns) {
+  bson::Builder list = Command("listIndexes", ns.collection);
+  if (!link.set().is_underway) list.Add("includeBuildUUIDs", true);
+  Indexes indexes;
+  link.ForEach(ns.database, list.Finish(), [&](bson::View index) {
+    if (index["buildUUID"].missing() && ToString(Field(index, "name")) != "_id_") {
+      indexes.emplace_back(index);
+    }
+  });
+  return indexes;
+}
+
+void Create(Link& target, const Namespace& ns, bson::View options) {
+  bson::Builder create = Command("create", ns.collection);
+  AddCreateOptions(create, options, target.set().is_underway);
+  target.Change(ns.database, create);
+}
+
+void CheckKind(const std::string& ns, const Listed& original) {
+  for (const char* option :
+       {"capped", "timeseries", "collation", "clusteredIndex", "encryptedFields"}) {
+    if (!original.is_view && bson::IsTruthy(original.options[option])) {
+      throw Halt("{} has the option {}, which a mirror cannot carry", ns, option);
+    }
+  }
+}
+
+std::vector<Pair> MatchCollections(Link& source, Link& target, const Scope& scope,
+                                   const std::vector<Pair>& known,
+                                   const std::function<void()>& on_move) {
+  return Matcher(source, target, scope, on_move).Run(known);
+}
+
+std::string DescribeLacking(const Namespace& ns, std::string_view index) {
+  return fmt::format(
+      "the target lacks the index {} of {} as the source has it, and it would affect other firms",
+      index, ns.Full());
+}
+
+Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const IndexRules& rules) {
+  constexpr int kMostRounds = 4;  // Create, prepare, make unique, and find nothing left.
+  const Indexes originals = ListIndexes(source, ns);
+  for (int round = 0; round < kMostRounds; ++round) {
+    const IndexSteps steps = PlanIndexes(originals, ListIndexes(target, ns), rules);
+    if (!steps.lacking.empty()) {
+      Fail(Code::kIndexNotFound, "{}: create it there", DescribeLacking(ns, steps.lacking.front()));
+    }
+    if (steps.empty()) return steps.held_expiry;
+    for (const std::string& name : steps.drop) {
+      target.Change(ns.database, Command("dropIndexes", ns.collection).Add("index", name));
+    }
+    for (const bson::Document& index : steps.modify) {
+      target.Change(ns.database, Command("collMod", ns.collection).Add("index", index));
+    }
+    if (steps.create.empty()) continue;
+    bson::Builder create = Command("createIndexes", ns.collection);
+    create.OpenArray("indexes");
+    for (const bson::Document& index : steps.create) create.Push(index);
+    target.Change(ns.database, create.Close());
+  }
+  Fail(Code::kIndexOptionsConflict, "the target does not keep them as they were given");
+}
+
+// MongoDB's block aborts its builds.
+bool HasJobs(Link& source, const Scope& scope) {
+  if (!source.set().is_underway) return false;
+  const bson::Document reply = source.Run("admin", Command("listJobs", 1).Finish());
+  return std::ranges::any_of(ToArray(Field(reply, "jobs")), [&](const bson::Element& each) {
+    const bson::View job = ToDocument(each);
+    return ToString(Field(job, "kind")) != "migration" && scope.Covers(ToString(Field(job, "ns")));
+  });
+}
+
+}  // namespace underway::mirror

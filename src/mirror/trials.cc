@@ -1,0 +1,108 @@
+#include "mirror/trials.h"
+
+#include <absl/functional/function_ref.h>
+
+#include "catalog/change.h"
+
+namespace underway::mirror {
+namespace {
+
+constexpr std::string_view kAlternatives =
+    "\"Come from MongoDB\" in docs/operations.md says what to use instead.";
+
+// Empty if there is none.
+std::string RefusalOf(absl::FunctionRef<void()> attempt) try {
+  attempt();
+  return "";
+} catch (const Error& error) {
+  if (client::MayRetry(error) || error.code() == Code::kUnauthorized ||
+      error.code() == Code::kInterrupted) {
+    throw;
+  }
+  return error.what();
+}
+
+class Trials {
+ public:
+  // No write block covers admin, but MongoDB allows less there than elsewhere.
+  explicit Trials(Link& target)
+      : target_(target),
+        ns_{target.set().is_underway ? "admin" : OwnCollection("trials"),
+            OwnCollection(Hex(RandomBytes(8)))} {}
+
+  // A server names only the first option that it refuses, so each is then tried alone.
+  std::set<std::string> RefusalsOf(const Listed& original) {
+    const std::string whole = OfOptions(original.options, original.is_view);
+    if (whole.empty()) return {};
+    std::set<std::string> refusals = {whole};
+    for (const bson::Element& option : original.is_view ? bson::View() : original.options.view()) {
+      refusals.insert(OfOptions(bson::Builder().Add(option).Finish(), false));
+    }
+    refusals.erase("");
+    return refusals;
+  }
+
+  std::string OfIndex(bson::View index) {
+    return Try(index, [&] {
+      target_.Change(
+          ns_.database,
+          Command("createIndexes", ns_.collection).OpenArray("indexes").Push(index).Close());
+    });
+  }
+
+ private:
+  std::string OfOptions(bson::View options, bool is_view) {
+    return Try(options, [&] {
+      Create(target_, ns_, options);
+      if (is_view) target_.HasMatch(ns_, {});
+    });
+  }
+
+  // Many collections have the same definitions.
+  std::string Try(bson::View definition, absl::FunctionRef<void()> attempt) {
+    const auto [refusal, is_new] = refusals_.try_emplace(std::string(definition.bytes()));
+    if (is_new) {
+      refusal->second = RefusalOf(attempt);
+      target_.Drop(ns_);
+    }
+    return refusal->second;
+  }
+
+  Link& target_;
+  const Namespace ns_;
+  std::map<std::string, std::string> refusals_;
+};
+
+}  // namespace
+
+void TryDefinitions(Link& source, Link& target, const Listing& originals,
+                    std::vector<Obstacle>& obstacles) {
+  Trials trials(target);
+  const auto add = [&](std::string problem, std::string_view remedy) {
+    obstacles.push_back({std::move(problem), fmt::format("{} {}", remedy, kAlternatives)});
+  };
+  for (const auto& entry : originals) {
+    const std::string& ns = entry.first;
+    const Listed& original = entry.second;
+    std::set<std::string> refusals = trials.RefusalsOf(original);
+    if (refusals.empty()) refusals.insert(RefusalOf([&] { CheckKind(ns, original); }));
+    refusals.insert(RefusalOf([&] { catalog::CheckNamespace(ns); }));
+    refusals.erase("");
+    if (!refusals.empty()) {
+      add(fmt::format("{}: {}", ns, fmt::join(refusals, "; ")),
+          original.is_view ? "Change or drop the view."
+                           : "Move its documents to a plain collection, or drop it.");
+    }
+    if (original.uuid.empty()) continue;
+    Indexes indexes;
+    RefusalOf([&] { indexes = ListIndexes(source, Namespace::Parse(ns)); });  // It may have gone.
+    for (const bson::Document& index : PlanIndexes(indexes, {}, {.enforce = true}).create) {
+      if (const std::string refusal = trials.OfIndex(index); !refusal.empty()) {
+        add(fmt::format("the index {} of {}: {}", index["name"].AsString(), ns, refusal),
+            "Drop the index.");
+      }
+    }
+  }
+}
+
+}  // namespace underway::mirror

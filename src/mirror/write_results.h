@@ -1,0 +1,20 @@
+// Carries the results of retryable writes along with a firm, so that a write whose reply was lost
+// in the source is not run again in the target.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "mirror/link.h"
+
+namespace underway::mirror {
+
+class WriteResults {
+ public:
+  // Copies those that earlier calls have not.
+  void Copy(Link& source, Link& target);
+
+ private:
+  absl::flat_hash_set<uint64_t> copied_;  // Their checksums.
+};
+
+}  // namespace underway::mirror

@@ -1,0 +1,466 @@
+"""`underway mirror` of whole databases: from MongoDB, between Underway sets, and back."""
+
+import datetime
+import json
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from bson import Binary, Code, Decimal128, Int64, MaxKey, MinKey, ObjectId, Timestamp
+from harness import TIMEOUT, underway, wait_until
+from locked_set import ROOT, key_flags, make_locked_set, root_uri
+from mirror_tools import BLOCKED, assert_equal, contents, traffic
+from mongodb import MongoSet
+from refusals import refused
+
+LONG_AGO = datetime.datetime(2000, 1, 1)
+ODD_IDS = [
+    *(MinKey(), None, float("nan"), float("-inf"), Int64(2**60), Decimal128("-0.5"), "", "é"),
+    *({}, {"a": [1, {"b": None}]}, Binary(b"x", 0), Binary(bytes(16), 4), ObjectId(), False, True),
+    *(LONG_AGO, Timestamp(1, 2), Code("f"), MaxKey()),
+]
+
+
+@pytest.fixture(params=["mongodb", "underway"])
+def source(request, make_set):
+    return make_set(1, kind=MongoSet) if request.param == "mongodb" else make_set(1, name="old")
+
+
+@pytest.fixture
+def target(make_set):
+    return make_set(1, name="new")
+
+
+def fill(collection, count):
+    collection.insert_many(
+        {"_id": n, "n": n, "b": 0, "l": [[1, 2], {"0": 3}]} for n in range(count)
+    )
+
+
+def churn(collection, count):
+    """Updates whose descriptions mislead, among inserts and deletes."""
+
+    def step(chance):
+        one, value = {"_id": chance.randrange(count)}, chance.randrange(9)
+        if value == 0:
+            return collection.delete_one(one)
+        if value == 1:
+            return collection.replace_one(one, {"b": 1.0, "a": None, "l": [1, 2, 3]}, upsert=True)
+        updates = [
+            {"$set": {"a.b": value}},
+            {"$set": {"z": value, "l.1.0": value}},
+            {"$unset": {"a": 1}},
+            {"$rename": {"b": "a"}},
+            {"$inc": {"b": Int64(1)}},
+            {"$push": {"l": "x" * 200}},
+            [{"$set": {"l": {"$slice": [{"$ifNull": ["$l", []]}, value]}}}],
+            [{"$replaceWith": {"$mergeObjects": [{"_id": "$_id", "z": 0}, "$$ROOT"]}}],
+        ]
+        return collection.update_one(one, chance.choice(updates))
+
+    return step
+
+
+NOT_VIABLE = [28]
+
+
+def test_everything_is_copied_byte_for_byte_and_has_one_writer(source, target, make_mirror):
+    db = source.client.shop
+    db.ids.insert_many({"_id": each} for each in ODD_IDS)
+    odd = [
+        {"_id": 1, "$a": 1, "b.c": -0.0, "t": Timestamp(0, 0)},
+        {"_id": 2, "x": "x" * 16_700_000},
+    ]
+    for document in odd:
+        db.command("insert", "odd", documents=[document], bypassEmptyTsReplacement=True)
+    fill(db.invoices, 5000)
+    db.command("collMod", "invoices", validator={"n": {"$gte": 10}}, validationLevel="moderate")
+    db.create_collection("empty", changeStreamPreAndPostImages={"enabled": True})
+    db.command("create", "large", viewOn="invoices", pipeline=[{"$match": {"n": {"$gt": 9}}}])
+    db.invoices.create_index("n", unique=True)
+    db.invoices.create_index("n", name="twin")
+    db.invoices.create_index([("b", -1), "n"], unique=True, hidden=True)
+    db.invoices.create_index("at", expireAfterSeconds=60, partialFilterExpression={"n": 1})
+    source.client.second.c.insert_one({})
+    target.client.own.c.insert_one({})
+
+    mirror = make_mirror(source, target).start().following()
+    assert "unique" not in target.client.shop.invoices.index_information()["b_-1_n_1"]
+    with refused(BLOCKED):
+        target.client.shop.invoices.insert_one({"n": 10_000})
+    target.client.own.c.insert_one({})
+    db.ids.update_many({}, {"$set": {"changed": True}})
+    db.odd.update_many({}, {"$set": {"changed": True}})
+    db.invoices.delete_one({"_id": 20})
+    db.invoices.insert_one({"_id": 20.0, "n": 20})
+    mirror.finish()
+
+    assert_equal(mirror)
+    assert_equal(mirror, "second")
+    assert target.client.own.c.count_documents({}) == 2
+    with refused(BLOCKED):
+        db.invoices.delete_one({})
+    with refused(11000):
+        target.client.shop.invoices.insert_one({"n": 11})
+    target.client.shop.invoices.insert_one({"n": 10_000})
+    assert mirror.start().exit_code() == 0
+    assert mirror.try_finish().returncode == 0
+    assert "has finished" in mirror.command("abort", check=False).stderr
+    assert target.client.shop.invoices.count_documents({}) == 5001
+
+
+def test_check_lists_every_obstacle_at_once_and_run_copies_nothing(make_set, target, make_mirror):
+    source = make_set(1, kind=MongoSet)
+    db = source.client.shop
+    db.create_collection("log", capped=True, size=4096, collation={"locale": "fr"})
+    db.create_collection("series", timeseries={"timeField": "at"})
+    db.command("create", "redacted", viewOn="c", pipeline=[{"$redact": "$$KEEP"}])
+    db.c.create_index([("memo", "text")])
+    db.c.create_index([("firm", "hashed")])
+    db.c.create_index("fine")
+    db.taken.insert_one({})
+    target.client.shop.taken.insert_one({})
+    source.client.admin.command("createUser", "watcher", pwd="x", roles=["hostManager"])
+    before = contents(target.client.shop)
+
+    mirror = make_mirror(source, target)
+    result = mirror.command("check", "--json", check=False)
+    obstacles = json.loads(result.stdout)["obstacles"]
+    assert result.returncode == 1
+    assert all(each["remedy"] for each in obstacles)
+    text = "\n".join(each["problem"] for each in obstacles)
+    for name in ("capped", "collation", "time series", "$redact", "memo_text", "firm_hashed"):
+        assert name in text
+    assert "shop.taken" in text and "hostManager" in text and "fine" not in text
+    assert mirror.start().exit_code() == 1
+    assert "memo_text" in mirror.log()
+    assert contents(target.client.shop) == before
+    assert target.client.admin.list_collection_names() == []
+
+
+def test_a_mirror_that_is_killed_again_and_again_under_writes(source, target, make_mirror):
+    db = source.client.shop
+    fill(db.c, 6000)
+    kinds = (str, float, lambda n: {"n": n}, lambda n: ObjectId())
+    db.mixed.insert_many({"_id": kind(n)} for n in range(1500) for kind in kinds)
+    db.mixed.insert_many({"_id": each} for each in ODD_IDS)
+    fill(db.ledger, 1000)
+
+    def large_transaction(_):
+        with source.client.start_session() as session:
+            session.with_transaction(
+                lambda _: db.ledger.update_many({}, {"$inc": {"b": 1}}, session=session)
+            )
+        time.sleep(0.3)
+
+    def touch_odd_id(chance):
+        db.mixed.update_one({"_id": chance.choice(ODD_IDS)}, {"$inc": {"n": 1}})
+
+    mirror = make_mirror(source, target, "--db", "shop")
+    with traffic(churn(db.c, 6000), large_transaction, touch_odd_id, tolerated=NOT_VIABLE):
+        for round in range(5):
+            mirror.start("--docs-per-second", 2000)
+            mirror.wait_until(lambda: mirror.status().get("running"))
+            time.sleep(0.3 + 0.2 * round)
+            mirror.kill()
+        mirror.start().following().finish()
+    assert_equal(mirror)
+
+
+@pytest.mark.parametrize("kinds", [(MongoSet, None), (None, MongoSet)], ids=["in", "out"])
+def test_no_write_is_lost_or_doubled_when_both_leaders_die(kinds, make_set, make_mirror):
+    source, target = (
+        make_set(3, name=name, **({"kind": kind} if kind else {}))
+        for name, kind in zip(("old", "new"), kinds, strict=True)
+    )
+    db = source.client.shop
+    fill(db.c, 8000)
+    acknowledged = []
+
+    def append(chance):
+        value = chance.getrandbits(60)
+        db.lists.update_one({"_id": value % 50}, {"$push": {"l": value}}, upsert=True)
+        acknowledged.append(value)
+
+    def kill_leaders():
+        for leader in [source.leader(), target.leader()]:
+            leader.kill()
+            leader.set.leader()
+            leader.start()
+
+    mirror = make_mirror(source, target)
+    failover = [91, 189, 262, 11602]
+    with traffic(churn(db.c, 8000), append, tolerated=NOT_VIABLE + failover):
+        mirror.start("--docs-per-second", 3000).wait_until(lambda: mirror.status().get("done"))
+        kill_leaders()
+        mirror.following()
+        source.wait_until_healthy()
+        target.wait_until_healthy()
+        with ThreadPoolExecutor(1) as pool:
+            finish = pool.submit(mirror.finish)
+            wait_until(lambda: finish.done() or mirror.status().get("activity") == "comparing")
+            kill_leaders()
+            finish.result()
+    assert_equal(mirror)
+    stored = [value for each in target.client.shop.lists.find() for value in each["l"]]
+    assert len(stored) == len(set(stored))
+    assert acknowledged and set(acknowledged) <= set(stored)
+
+
+def test_drops_renames_and_index_changes_are_followed(source, target, make_mirror):
+    client, db = source.client, source.client.shop
+    names = ["a", "b", "c"]
+    for name in names:
+        fill(db[name], 2500)
+
+    def write(chance):
+        where = client[chance.choice(["shop", "shop", "aside"])][chance.choice(names)]
+        where.update_one({"_id": chance.randrange(2500)}, {"$inc": {"b": 1}}, upsert=True)
+
+    def redefine(chance):
+        one, other = chance.sample(names, 2)
+        field = chance.choice("nb")
+
+        def rename(old, new):
+            client.admin.command("renameCollection", old, to=new, dropTarget=True)
+
+        def swap():
+            for old, new in ((one, "spare"), (other, one), ("spare", other)):
+                rename(f"shop.{old}", f"shop.{new}")
+
+        def leave_and_return():
+            rename(f"shop.{one}", f"aside.{one}")
+            client.aside[one].insert_one({})
+            rename(f"aside.{one}", f"shop.{one}")
+
+        index = {"name": f"{field}_1", "hidden": chance.random() < 0.5}
+        chance.choice(
+            [
+                swap,
+                swap,
+                leave_and_return,
+                lambda: rename(f"shop.{one}", f"shop.{other}"),
+                lambda: (db[one].drop(), db[one].insert_many({} for _ in range(300))),
+                lambda: db[one].create_index(field, unique=field == "n", sparse=True),
+                lambda: db[one].create_index(field, expireAfterSeconds=chance.randrange(99)),
+                lambda: db[one].drop_index(f"{field}_1"),
+                lambda: db.command("collMod", one, index=index),
+                lambda: db.command("collMod", one, validator={"v": {"$ne": chance.random()}}),
+                lambda: (db.view.drop(), db.command("create", "view", viewOn=one)),
+            ]
+        )()
+        time.sleep(0.03)
+
+    mirror = make_mirror(source, target, "--db", "shop")
+    with traffic(write, redefine, tolerated=[26, 27, 85, 86, 175]):
+        mirror.start("--docs-per-second", 5000).wait_until(lambda: mirror.status().get("running"))
+        time.sleep(2)
+        mirror.kill()
+        time.sleep(0.5)
+        mirror.start()
+        time.sleep(2)
+    mirror.finish()
+    assert_equal(mirror)
+
+
+def test_a_dropped_database_is_followed(source, target, make_mirror):
+    fill(source.client.shop.old, 10)
+    mirror = make_mirror(source, target, "--db", "shop").start().following()
+    source.client.drop_database("shop")
+    fill(source.client.shop.new, 10)
+    mirror.wait_until(lambda: target.client.shop.new.count_documents({}) == 10)
+    source.client.shop.new.delete_one({})
+    mirror.finish()
+    assert_equal(mirror)
+
+
+def test_the_way_back_needs_no_second_copy_and_outlasts_swapped_keys(source, target, make_mirror):
+    fill(source.client.shop.c, 20)
+    fill(source.client.shop.still, 5000)
+    source.client.shop.c.create_index("n", unique=True)
+    source.client.shop.c.create_index("at", expireAfterSeconds=5)
+
+    def swapper(client):
+        def swap(session, ids):
+            c = client.shop.c
+            first, second = (c.find_one(each, session=session)["n"] for each in ids)
+            for each, n in ((ids[0], -1), (ids[1], first), (ids[0], second)):
+                c.update_one({"_id": each}, {"$set": {"n": n}}, session=session)
+
+        def step(chance):
+            with client.start_session() as session:
+                session.with_transaction(lambda _: swap(session, chance.sample(range(20), 2)))
+
+        return step
+
+    for trip, (here, there) in enumerate([(source, target), (target, source), (source, target)]):
+        here.client.shop.still.delete_one({})
+        here.client.shop[f"trip{trip}"].insert_one({})
+        mirror = make_mirror(here, there)
+        with traffic(swapper(here.client)):
+            if trip > 0:
+                mirror.start("--docs-per-second", 10).following().stop()
+                assert "needs no second copy" in mirror.log()
+                with refused(BLOCKED):
+                    there.client.shop.c.insert_one({})
+            mirror.start().following().finish()
+        assert_equal(mirror)
+
+
+def test_nothing_expires_in_the_target_before_the_finish(source, make_set, make_mirror):
+    old, new = make_set(1, kind=MongoSet, name="first"), source
+    old.client.admin.command("setParameter", ttlMonitorEnabled=False)
+    old.client.shop.c.create_index("at", expireAfterSeconds=0)
+    old.client.shop.c.insert_one({"at": LONG_AGO})
+    new.client.own.c.create_index("at", expireAfterSeconds=0)
+    mirror = make_mirror(old, new).start().following()
+    for _ in range(2):
+        new.client.own.c.insert_one({"at": LONG_AGO})
+        wait_until(lambda: new.client.own.c.count_documents({}) == 0)
+    assert new.client.shop.c.count_documents({}) == 1
+    mirror.finish()
+    wait_until(lambda: new.client.shop.c.count_documents({}) == 0)
+
+
+def test_a_deposed_mirror_that_wakes_changes_nothing(source, make_set, make_mirror):
+    old, new = make_set(1, name="first"), source
+    fill(old.client.shop.c, 200)
+    mirror = make_mirror(old, new)
+    with traffic(churn(old.client.shop.c, 200), tolerated=NOT_VIABLE):
+        deposed = mirror.start().following().process
+        deposed.send_signal(signal.SIGSTOP)
+        mirror.start().finish()
+    new.client.shop.c.update_many({}, {"$set": {"later": True}})
+    new.client.shop.create_collection("later")
+    expected = contents(new.client.shop)
+    deposed.send_signal(signal.SIGCONT)
+    assert deposed.wait(TIMEOUT) == 1
+    assert "taken this mirror over" in mirror.log()
+    assert contents(new.client.shop) == expected
+
+
+def test_a_number_of_another_type_fails_the_finish_and_is_mended(make_set, make_mirror):
+    source, target = make_set(1), make_set(1, kind=MongoSet)
+    fill(source.client.shop.c, 100)
+    mirror = make_mirror(source, target).start().following()
+    target.client.shop.c.update_one({"_id": 5}, {"$set": {"n": 5.0}})
+    target.client.shop.c.delete_one({"_id": 6})
+    target.client.shop.c.insert_one({"_id": "extra"})
+    result = mirror.try_finish()
+    assert result.returncode == 1
+    assert "differed in 3 document" in result.stderr
+    source.client.shop.c.insert_one({})
+    mirror.finish()
+    assert_equal(mirror)
+
+
+def test_a_mirror_whose_history_is_gone_says_so_and_recovers(make_set, target, make_mirror):
+    source = make_set(1, ["--oplogSize", "1", "--syncdelay", "1"], kind=MongoSet)
+    db = source.client.shop
+    fill(db.c, 100)
+    mirror = make_mirror(source, target, "--db", "shop").start().following()
+    mirror.stop()
+    db.c.delete_one({"_id": 1})
+    last = db.command("update", "c", updates=[{"q": {"_id": 2}, "u": {"n": 0}}])["operationTime"]
+
+    def is_gone():
+        source.client.filler.c.insert_many({"x": "x" * 100_000} for _ in range(5))
+        return source.client.local["oplog.rs"].find_one()["ts"] > last
+
+    wait_until(is_gone)
+    mirror.start().finish()
+    assert "no longer has the history" in mirror.log()
+    assert_equal(mirror)
+
+
+def test_an_abort_during_the_pause_releases_the_source(make_set, target, make_mirror):
+    source = make_set(1, kind=MongoSet)
+    db = source.client.shop
+    fill(db.c, 10)
+    mirror = make_mirror(source, target).start().following()
+    waiting = {"command.setUserWriteBlockMode": 1}
+    with ThreadPoolExecutor(1) as pool, source.client.start_session() as session:
+        # MongoDB's block waits for an open transaction.
+        with session.start_transaction():
+            db.c.insert_one({"_id": "last"}, session=session)
+            finish = pool.submit(mirror.try_finish)
+            wait_until(lambda: source.client.admin.command("currentOp", **waiting)["inprog"])
+            mirror.process.send_signal(signal.SIGSTOP)
+        status = source.client.admin.command
+        wait_until(lambda: status("serverStatus")["repl"]["userWriteBlockMode"] == 2)
+        mirror.command("abort")
+        assert finish.result().returncode == 1
+    db.c.insert_one({"_id": "after"})
+    mirror.process.send_signal(signal.SIGCONT)
+    assert mirror.exit_code() == 1
+    assert mirror.status()["phase"] == "aborted"
+    with refused(BLOCKED):
+        target.client.shop.c.insert_one({})
+    db.c.insert_one({})
+    mirror.start().following().finish()
+    assert_equal(mirror)
+
+
+def test_a_discarded_mirror_leaves_the_target_as_it_was(make_set, target, make_mirror):
+    source = make_set(1)
+    fill(source.client.shop.c, 10)
+    target.client.shop.own.insert_one({})
+    before = contents(target.client.shop)
+    mirror = make_mirror(source, target).start().following()
+    other = make_mirror(source, target, "--db", "other").start()
+    assert other.exit_code() == 1 and "unfinished mirror" in other.log()
+    mirror.command("abort", "--discard")
+    assert mirror.exit_code() == 1
+    assert contents(target.client.shop) == before
+    for each in (source, target):
+        each.client.shop.c.insert_one({})
+
+
+def test_users_move_with_their_passwords_and_none_is_printed(make_set, make_mirror, tmp_path):
+    target = make_locked_set(make_set, tmp_path, 1)
+    source = make_set(1, ["--keyFile", key_flags(tmp_path / "mongo-key")[1]], kind=MongoSet)
+    source.new_client().admin.command("createUser", "root", pwd="old-secret", roles=["root"])
+    source.client_options |= {"username": "root", "password": "old-secret"}
+    uris = (source.uri.replace("://", "://root:old-secret@"), root_uri(target))
+    db = source.client.shop
+    for name in ("app", "gone"):
+        db.command("createUser", name, pwd="first-secret", roles=["readWrite"])
+    fill(db.c, 10)
+
+    def as_app(members, password):
+        return members.new_client(username="app", password=password, authSource="shop").shop
+
+    mirror = make_mirror(source, target, uris=uris).start().following()
+    db.command("updateUser", "app", pwd="second-secret")
+    db.command("dropUser", "gone")
+    mirror.finish()
+    with refused(BLOCKED):
+        as_app(source, "second-secret").c.insert_one({})
+    as_app(target, "second-secret").c.insert_one({})
+    assert [each["user"] for each in target.client.shop.command("usersInfo")["users"]] == ["app"]
+
+    target.client.shop.command("updateUser", "app", pwd="third-secret", roles=["admin"])
+    back = make_mirror(target, source, uris=uris[::-1]).start().following()
+    back.finish()
+    assert_equal(back)
+    as_app(source, "third-secret").c.insert_one({})
+    assert "secret" not in mirror.log() + back.log()
+    assert ROOT["password"] not in mirror.log() + back.log()
+
+
+def test_bad_requests_get_a_clear_error(make_set, target, make_mirror):
+    mirror = make_mirror(make_set(1), target)
+    for flags, naming in [
+        (["run", "--db", "admin"], "cannot be mirrored"),
+        (["run", "--db", "shop.c"], "not a collection"),
+        (["run", "--where", "{}"], "one equality"),
+        (["run", "--where", '{"firm": {"$gt": 1}}'], "one equality"),
+        (["finish"], "nothing is being mirrored"),
+        (["abort"], "nothing is being mirrored"),
+    ]:
+        result = mirror.command(*flags, check=False)
+        assert result.returncode == 1 and naming in result.stderr
+    same = underway("mirror", "run", "--from", target.uri, "--to", target.uri, check=False)
+    assert "the same set" in same.stderr
+    assert target.client.list_database_names() == []
