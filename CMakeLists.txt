@@ -72,6 +72,9 @@ module(coordinator effect)
 module(index catalog filter)
 module(column bson)
 module(engine runtime)
+# See src/engine/upkeep_compressor.cc.
+target_link_options(uw_engine INTERFACE
+                    -Wl,--wrap=LZ4_compress_fast_continue,-u,__wrap_LZ4_compress_fast_continue)
 module(store index column engine)
 module(apply store effect)
 module(query store project)
