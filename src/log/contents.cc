@@ -28,12 +28,19 @@ void Contents::AddSegment(Segment segment, const Frame& frame, const Opening& op
   sequence = frame.sequence;
 }
 
-bool Contents::AddFrame(const Frame& frame) {
+bool Contents::AddFrame(const Frame& frame, std::string_view plain) {
   Segment& segment = segments.back();
   if (frame.type == FrameType::kState) {
     state = raft::DecodeHardState(frame.body);
   } else {
-    const std::vector<raft::Entry> entries = DecodeEntries({nullptr, frame.body});
+    std::string unpacked;
+    if (frame.type != FrameType::kCompressedEntries) {
+      plain = frame.body;
+    } else if (plain.empty()) {
+      plain = unpacked = Decompress(frame.body);
+    }
+    const uint64_t saved = plain.size() - std::min(plain.size(), frame.body.size());
+    const std::vector<raft::Entry> entries = DecodeEntries({nullptr, plain});
     if (entries.empty()) return false;
     const Position first = entries.front().position;
     const Position last = index.last().position;
@@ -42,11 +49,16 @@ bool Contents::AddFrame(const Frame& frame) {
 
     const Extent* open = extents_.empty() ? nullptr : &extents_.back();
     if (first <= last || open == nullptr || open->segment != segment.number ||
-        open->offset + open->bytes != segment.bytes || open->bytes + frame.size() > kExtentBytes) {
-      extents_.push_back({.first = first, .segment = segment.number, .offset = segment.bytes});
+        open->offset + open->bytes != segment.bytes ||
+        open->bytes + segment.saved - open->saved_before + frame.size() + saved > kExtentBytes) {
+      extents_.push_back({.first = first,
+                          .segment = segment.number,
+                          .offset = segment.bytes,
+                          .saved_before = segment.saved});
     }
     extents_.back().end = first + entries.size();
     extents_.back().bytes += frame.size();
+    segment.saved += saved;
   }
   segment.bytes += frame.size();
   sequence = frame.sequence;
@@ -129,8 +141,8 @@ size_t Contents::Droppable(Position limit, uint64_t keep_bytes) const {
   uint64_t kept_bytes = 0;
   size_t kept_small = 0;
   for (const Segment& segment : segments) {
-    kept_bytes += segment.bytes;
-    kept_small += segment.bytes < kSmallSegmentBytes;
+    kept_bytes += segment.plain_bytes();
+    kept_small += segment.plain_bytes() < kSmallSegmentBytes;
   }
   const uint64_t all_bytes = kept_bytes;
   size_t count = 0;
@@ -141,8 +153,8 @@ size_t Contents::Droppable(Position limit, uint64_t keep_bytes) const {
       count = i;
       if (all_bytes - kept_bytes >= kTrimStepBytes) break;
     }
-    kept_bytes -= segment.bytes;
-    kept_small -= segment.bytes < kSmallSegmentBytes;
+    kept_bytes -= segment.plain_bytes();
+    kept_small -= segment.plain_bytes() < kSmallSegmentBytes;
   }
   return count;
 }
@@ -152,9 +164,9 @@ uint64_t Contents::BytesAfter(Position position) const {
   if (extent == nullptr) return 0;
   uint64_t bytes = 0;
   for (const Segment& segment : segments) {
-    if (segment.number >= extent->segment) bytes += segment.bytes;
+    if (segment.number >= extent->segment) bytes += segment.plain_bytes();
   }
-  return bytes - extent->offset;
+  return bytes - extent->offset - extent->saved_before;
 }
 
 std::string SegmentName(uint64_t number) { return fmt::format("{:016x}.log", number); }

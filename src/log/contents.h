@@ -13,11 +13,16 @@
 namespace underway::log {
 
 struct Segment {
+  uint64_t plain_bytes() const { return bytes + saved; }
+
   uint64_t number = 0;
   std::shared_ptr<File> file;
   uint64_t salt = 0;
   uint64_t bytes = 0;  // Up to the end of its last intact frame.
-  Position base = 0;   // Where the log ended when this segment opened.
+  // By compression. Limits count bytes before that, since they stand for time and work. It is 0 in
+  // a segment that was taken from its summary.
+  uint64_t saved = 0;
+  Position base = 0;  // Where the log ended when this segment opened.
   // The entry at `base` has since been replaced, so the log can never begin at this segment.
   bool base_replaced = false;
 };
@@ -37,7 +42,8 @@ class Contents {
   // `segment` gives the number, file and salt.
   void AddSegment(Segment segment, const Frame& frame, const Opening& opening);
   // Adds the next frame of the last segment. False if its entries do not join those before.
-  [[nodiscard]] bool AddFrame(const Frame& frame);
+  // `plain` is its body before compression, if the caller has that.
+  [[nodiscard]] bool AddFrame(const Frame& frame, std::string_view plain = {});
   // What the frames of the last segment have added, so that a start need not read them. Empty if
   // that would take more than kSummaryLimitBytes.
   std::string Summarize() const;

@@ -16,9 +16,11 @@ struct Extent {
   uint64_t segment = 0;
   uint64_t offset = 0;
   uint64_t bytes = 0;
+  uint64_t saved_before = 0;  // Segment::saved, as it began.
 };
 
-// Frames and extents close at this size, which bounds the bytes read for one entry.
+// Frames and extents close at this size, before compression, which bounds the bytes read for one
+// entry.
 inline constexpr size_t kExtentBytes = 256 << 10;
 
 // The extent's entries from `first` on. Nothing if any of its frames is not intact.

@@ -118,8 +118,10 @@ std::vector<raft::Entry> DecodeEntries(const raft::Payload& body) {
 void PutCompressed(std::string& out, std::string_view bytes) {
   const size_t start = out.size();
   out.resize(start + ZSTD_compressBound(bytes.size()));
-  const size_t size =
-      ZSTD_compress(&out[start], out.size() - start, bytes.data(), bytes.size(), kCompressionLevel);
+  thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(),
+                                                                                ZSTD_freeCCtx);
+  const size_t size = ZSTD_compressCCtx(context.get(), &out[start], out.size() - start,
+                                        bytes.data(), bytes.size(), kCompressionLevel);
   CHECK(ZSTD_isError(size) == 0);
   out.resize(start + size);
 }

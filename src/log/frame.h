@@ -17,12 +17,11 @@
 namespace underway::log {
 
 enum class FrameType : uint8_t {
-  kOpening = 1,  // First in each segment: all that earlier segments established.
-  kState = 2,    // Term and vote.
-  kEntries = 3,  // Consecutive entries. They replace any at or after the first.
-  // These two are only in the history.
-  kCompressedEntries = 4,
-  kIndex = 5,
+  kOpening = 1,            // First in each segment: all that earlier segments established.
+  kState = 2,              // Term and vote.
+  kEntries = 3,            // Consecutive entries. They replace any at or after the first.
+  kCompressedEntries = 4,  // In the log itself from set version 7 on.
+  kIndex = 5,              // Only in the history.
 };
 
 inline constexpr size_t kFrameHeaderBytes = 38;

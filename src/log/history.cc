@@ -17,9 +17,24 @@ namespace fs = std::filesystem;
 constexpr std::string_view kDraftName = "draft";
 // One large sync would hold up the log's own.
 constexpr uint64_t kSyncBytes = 1 << 20;
+constexpr size_t kSampledExtents = 4;
 
 [[noreturn]] void FailDamaged(std::string_view name) {
   Fail(Code::kDataCorruptionDetected, "the history file {} is damaged", name);
+}
+
+// Whether the log has already compressed most of it, by a sample.
+bool IsDense(File& file, uint64_t salt) {
+  const std::vector<Extent> extents = ReadIndex(file, salt).value_or(std::vector<Extent>());
+  uint64_t stored = 0;
+  uint64_t plain = 0;
+  for (size_t i = 0; i < extents.size(); i += 1 + extents.size() / kSampledExtents) {
+    const auto entries = ReadExtent(file, salt, extents[i], extents[i].first);
+    if (!entries) return false;
+    stored += extents[i].bytes;
+    for (const raft::Entry& entry : *entries) plain += entry.payload.size();
+  }
+  return stored < plain / 3 * 2;
 }
 
 // False if it was called off.
@@ -160,20 +175,21 @@ bool History::CompressOne(const Pace& pace) {
     std::error_code ignored;
     fs::remove(draft, ignored);
   };
-  if (!Compress(*from, *to, raw.salt, raw.Name(), pace)) return false;
+  const bool dense = IsDense(*from, raw.salt);
+  if (!dense && !Compress(*from, *to, raw.salt, raw.Name(), pace)) return false;
 
   Item compressed = raw;
   compressed.compressed = true;
-  compressed.bytes = to->Size();
+  if (!dense) compressed.bytes = to->Size();
   lock.lock();
   const std::optional<size_t> place = Find(raw.first);
   if (!place || items_[*place].salt != raw.salt) return true;
-  Disk::Real().Rename(draft, directory_ / compressed.Name());
+  Disk::Real().Rename(dense ? directory_ / raw.Name() : draft, directory_ / compressed.Name());
   items_[*place] = compressed;
   bytes_ += compressed.bytes - raw.bytes;
   lock.unlock();
   Disk::Real().SyncDirectory(directory_);
-  discard_(directory_ / raw.Name());
+  if (!dense) discard_(directory_ / raw.Name());
   return true;
 }
 

@@ -16,14 +16,11 @@ constexpr size_t kMaxSpares = 4;
 constexpr size_t kKeptBufferBytes = 8 << 20;
 constexpr uint64_t kGrowthBytes = 128 << 10;
 
-// How many of `entries` go in one frame.
-size_t FrameLength(std::span<const raft::Entry> entries) {
-  size_t count = 0;
-  for (size_t bytes = 0; count < entries.size() && bytes < kExtentBytes; ++count) {
-    bytes += raft::Weight(entries[count]);
-  }
-  return count;
-}
+// A disk that is slower than this is probably short of bandwidth.
+constexpr std::chrono::milliseconds kQuickSync{1};
+constexpr std::chrono::nanoseconds kQuickByte{5};
+// Less would hardly save a page, and compresses badly.
+constexpr size_t kLeastCompressedBytes = 3 << 10;
 
 }  // namespace
 
@@ -94,31 +91,61 @@ void Log::OpenSegment(const Opening& opening, uint64_t after_sequence) {
   spares_.pop_back();
   file_bytes_ = segment.file->Size();
   ++next_number_;
+  compressible_ = opening.base.config.set_version >= kSetVersion7;
 
   const Frame frame = *ParseFrame(bytes, segment.salt);
   const std::lock_guard lock(mutex_);
   contents_.AddSegment(std::move(segment), frame, opening);
 }
 
-void Log::Encode(std::span<const raft::Write> writes) {
+Clock::duration Log::Encode(std::span<const raft::Write> writes, Clock::duration compress_time) {
   if (buffer_.capacity() > kKeptBufferBytes) std::string().swap(buffer_);
   buffer_.clear();
   starts_.clear();
+  plain_.clear();
+  Clock::duration spent{};
   const auto add = [this](FrameType type, const auto& put_body) {
     starts_.push_back(BeginFrame(buffer_));
+    plain_.emplace_back();
     put_body();
     const uint64_t synced = contents_.sequence;
     SealFrame(buffer_, starts_.back(), contents_.segments.back().salt,
               {.sequence = synced + starts_.size(), .synced = synced, .type = type});
   };
+  // Consecutive writes share a frame, since more compresses better.
+  std::vector<raft::Entry> run;
+  size_t run_bytes = 0;
+  const auto end_run = [&] {
+    if (run_bytes >= kLeastCompressedBytes && spent < compress_time) {
+      const Clock::time_point began = Clock::now();
+      add(FrameType::kCompressedEntries, [&] {
+        plain_.back().reserve(run_bytes);
+        PutEntries(plain_.back(), run);
+        PutCompressed(buffer_, plain_.back());
+      });
+      spent += Clock::now() - began;
+    } else if (!run.empty()) {
+      add(FrameType::kEntries, [&] { PutEntries(buffer_, run); });
+    }
+    run.clear();
+    run_bytes = 0;
+  };
   for (const raft::Write& write : writes) {
-    if (write.state) add(FrameType::kState, [&] { buffer_ += EncodeHardState(*write.state); });
-    for (std::span rest = write.entries; !rest.empty();) {
-      const size_t count = FrameLength(rest);
-      add(FrameType::kEntries, [&] { PutEntries(buffer_, rest.first(count)); });
-      rest = rest.subspan(count);
+    if (write.state) {
+      end_run();
+      add(FrameType::kState, [&] { buffer_ += EncodeHardState(*write.state); });
+    }
+    for (const raft::Entry& entry : write.entries) {
+      if (!run.empty() &&
+          (run_bytes >= kExtentBytes || entry.position != run.back().position + 1)) {
+        end_run();
+      }
+      run.push_back({entry.position, entry.term, entry.kind, {nullptr, entry.payload.bytes()}});
+      run_bytes += raft::Weight(entry);
     }
   }
+  end_run();
+  return spent;
 }
 
 // A write that ended inside a page would first read that page, and a sync that grows the file also
@@ -130,18 +157,26 @@ void Log::Pad() {
   buffer_.append(ahead + -(end + ahead) % kPageBytes, '\0');
 }
 
-void Log::Commit(std::span<const raft::Write> writes) {
-  if (contents_.segments.back().bytes >= segment_bytes_) Begin(contents_.nonce);
-  Encode(writes);
+Log::Times Log::Commit(std::span<const raft::Write> writes, Clock::duration compress_time) {
+  if (contents_.segments.back().plain_bytes() >= segment_bytes_) Begin(contents_.nonce);
+  const Clock::duration compressing =
+      Encode(writes, compressible_ ? compress_time : Clock::duration());
   Pad();
   const Segment& segment = contents_.segments.back();
   segment.file->Write(segment.bytes, buffer_);
   metrics::log_bytes.Add(static_cast<int64_t>(buffer_.size()));
   file_bytes_ = std::max(file_bytes_, segment.bytes + buffer_.size());
+  const Clock::time_point written = Clock::now();
   Syncing([&] { segment.file->Sync(); });
+  const auto usual = kQuickSync + kQuickByte * static_cast<int64_t>(buffer_.size());
+  const Times times{compressing, std::max(Clock::now() - written - usual, Clock::duration())};
 
   const std::lock_guard lock(mutex_);
-  for (const size_t start : starts_) CHECK(contents_.AddFrame(ViewFrame(buffer_.data() + start)));
+  for (size_t i = 0; i < starts_.size(); ++i) {
+    CHECK(contents_.AddFrame(ViewFrame(buffer_.data() + starts_[i]), plain_[i]));
+  }
+  plain_.clear();
+  return times;
 }
 
 void Log::OnDirectoryMoved(std::filesystem::path directory) {
@@ -177,8 +212,8 @@ std::optional<Position> Log::SegmentEnd(Position position) const {
   return std::nullopt;
 }
 
-void Log::Trim(Position limit, uint64_t keep_bytes) {
-  Drop(contents_.Droppable(limit, keep_bytes), /*recycle=*/true);
+std::vector<Segment> Log::Trim(Position limit, uint64_t keep_bytes) {
+  return Drop(contents_.Droppable(limit, keep_bytes), /*recycle=*/true);
 }
 
 void Log::Release(size_t count) { Drop(count, /*recycle=*/false); }
@@ -196,8 +231,8 @@ void Log::RemoveUnused() {
 
 // The directory is synced each time: a spare must not be overwritten under its old name, and the
 // segments that a crash leaves must be consecutive.
-void Log::Drop(size_t count, bool recycle) {
-  const std::vector dropped(contents_.segments.begin(), contents_.segments.begin() + count);
+std::vector<Segment> Log::Drop(size_t count, bool recycle) {
+  std::vector dropped(contents_.segments.begin(), contents_.segments.begin() + count);
   {
     const std::lock_guard lock(mutex_);
     contents_.DropSegments(count);
@@ -207,6 +242,7 @@ void Log::Drop(size_t count, bool recycle) {
     if (!recycle || !Recycle(path)) disk_.Remove(path);
     Syncing([&] { disk_.SyncDirectory(directory_); });
   }
+  return dropped;
 }
 
 bool Log::Recycle(const std::filesystem::path& path) {

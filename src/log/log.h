@@ -39,10 +39,16 @@ class Log {
   void OnDirectoryMoved(std::filesystem::path directory);
 
   // Writes and syncs. If it throws Code::kOutOfDiskSpace, the same call may be repeated.
-  void Commit(std::span<const raft::Write> writes);
+  // It compresses entries for about `compress_time` at most, and returns what it spent.
+  struct Times {
+    Clock::duration compressing;
+    Clock::duration delay;  // Of the sync, beyond what a disk with bandwidth to spare takes.
+  };
+  Times Commit(std::span<const raft::Write> writes, Clock::duration compress_time = {});
 
   // Drops some old segments, keeping every entry after `limit` and at least `keep_bytes`.
-  void Trim(Position limit, uint64_t keep_bytes);
+  // Freeing their files takes long, and is left to the thread that destroys the result.
+  std::vector<Segment> Trim(Position limit, uint64_t keep_bytes);
   // Drops this many of the segments that Droppable gave. Their files are linked elsewhere, so they
   // are not recycled.
   void Release(size_t count);
@@ -72,12 +78,13 @@ class Log {
  private:
   void OpenSegment(const Opening& opening, uint64_t after_sequence);
   Opening Continuation(uint64_t nonce) const;
-  void Encode(std::span<const raft::Write> writes);
+  // Returns how long it compressed.
+  Clock::duration Encode(std::span<const raft::Write> writes, Clock::duration compress_time);
   template <class Action>
   void Syncing(Action sync);
   void Pad();
   void RemoveUnused();
-  void Drop(size_t count, bool recycle);
+  std::vector<Segment> Drop(size_t count, bool recycle);
   std::vector<raft::Entry> ReadFrom(Position first) const;
 
   Disk& disk_;
@@ -87,8 +94,10 @@ class Log {
   uint64_t file_bytes_ = 0;  // Of the last segment, whatever it holds.
   std::vector<std::string> spares_;
   std::vector<std::string> unused_;
-  std::string buffer_;          // The frames of one Commit,
-  std::vector<size_t> starts_;  // and where each begins.
+  std::string buffer_;              // The frames of one Commit,
+  std::vector<size_t> starts_;      // where each begins,
+  std::vector<std::string> plain_;  // and its body before compression, if it is compressed.
+  bool compressible_ = false;  // No release that could still open this segment would misread that.
   bool failed_ = false;
 
   mutable std::mutex mutex_;  // The changing thread reads contents_ and directory_ without it.

@@ -10,6 +10,7 @@ namespace underway::log {
 namespace {
 
 constexpr std::chrono::milliseconds kFullDiskRetry{250};
+constexpr std::chrono::milliseconds kMostCompressTime{100};
 
 }  // namespace
 
@@ -112,7 +113,9 @@ bool Writer::Commit(const std::vector<raft::Write>& writes) {
   while (true) {
     const auto start = Clock::now();
     try {
-      log_->Commit(writes);
+      const Log::Times times = log_->Commit(writes, compress_time_);
+      compress_time_ = std::min<Clock::duration>(compress_time_ + times.delay - times.compressing,
+                                                 kMostCompressTime);
       last_sync_time_ = Clock::now() - start;
       syncing_since_ = kNoDeadline;
       metrics::log_sync_time.Record(last_sync_time_.load());

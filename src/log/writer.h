@@ -67,6 +67,9 @@ class Writer {
   std::atomic<bool> disk_full_ = false;
   std::atomic<Clock::time_point> syncing_since_ = kNoDeadline;
   std::atomic<Clock::duration> last_sync_time_{};
+  // The thread compresses for as long as the disk has delayed it, and no longer. So a slow disk
+  // gets half the bytes, and a fast one costs no processor time.
+  Clock::duration compress_time_{};
   std::list<Task> due_;  // Once the writes in hand are durable. The writing thread's own.
 
   mutable std::mutex mutex_;

@@ -200,8 +200,11 @@ void Retention::Trim(const raft::Status& status, Position needed) {
     if (*base > node.log().base().position) node.Compact(*base);
   });
   const size_t kept = KeepAsHistory(*log, *base);
-  resources_.writer.MakeRoom(
-      [&](log::Log& changing) { kept > 0 ? changing.Release(kept) : changing.Trim(*base, 0); });
+  std::vector<log::Segment> trimmed;  // Freed here, since no write waits for this thread.
+  resources_.writer.MakeRoom([&](log::Log& changing) {
+    if (kept > 0) return changing.Release(kept);
+    trimmed = changing.Trim(*base, 0);
+  });
 }
 
 // Returns how many segments it kept.

@@ -44,7 +44,7 @@ class HistoryTest : public testing::Test {
       write.entries.push_back(
           {position, term, raft::EntryKind::kData, raft::Payload(PayloadOf(term, position))});
       if (write.entries.size() < 5 && position < last) continue;
-      log_->Commit({&write, 1});
+      log_->Commit({&write, 1}, compress_time_);
       write.entries.clear();
     }
   }
@@ -74,6 +74,7 @@ class HistoryTest : public testing::Test {
   }
   std::vector<std::string> Files() { return Disk::Real().List(folder_); }
 
+  Clock::duration compress_time_{};
   test::TempDir root_;
   const fs::path folder_ = root_.path() / "history";
   std::vector<Term> terms_;  // By position.
@@ -97,6 +98,22 @@ TEST_F(HistoryTest, HoldsWhatTheLogTrimmedButNoReplacedEntry) {
   Reopen();
   EXPECT_EQ(ReadFrom(1), base);
   EXPECT_EQ(ReadFrom(24), base);
+}
+
+TEST_F(HistoryTest, WhatTheLogCompressedIsNotWrittenAgain) {
+  log_->Reset(1, {.config = {.version = 1, .members = {{"a:1"}}, .set_version = kSetVersion7}});
+  compress_time_ = std::chrono::hours(1);
+  Write(1, 1, 100);
+  const Position base = Trim(80);
+  const auto refuse = [](size_t /*written*/, const std::function<void()>& /*step*/) {
+    return false;
+  };
+  while (history_->CompressOne(refuse)) {
+  }
+  for (const std::string& name : Files()) EXPECT_TRUE(name.ends_with(".zst")) << name;
+  Reopen();
+  EXPECT_EQ(ReadFrom(1), base);
+  EXPECT_GT(base.number(), 60);
 }
 
 TEST_F(HistoryTest, ACrashBeforeTheLogLetsGoHarmsNeither) {
