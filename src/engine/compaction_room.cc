@@ -9,8 +9,9 @@ namespace {
 
 using rocksdb::IOStatus;
 
+constexpr const char* kPutOff = "a compaction is put off";
+
 thread_local bool compacting = false;
-thread_local bool gave_up = false;
 
 // The compaction that a Condition spans.
 struct Conditional {
@@ -21,9 +22,9 @@ struct Conditional {
 thread_local std::optional<Conditional> conditional;
 
 IOStatus Note(IOStatus status) {
-  gave_up |= status.IsNoSpace();
-  if (conditional) conditional->given_up |= status.IsNoSpace();
-  return status;
+  if (!status.IsNoSpace()) return status;
+  if (conditional) conditional->given_up = true;
+  return IOStatus::NoSpace(kPutOff);
 }
 
 class Table : public rocksdb::FSWritableFileOwnerWrapper {
@@ -35,8 +36,7 @@ class Table : public rocksdb::FSWritableFileOwnerWrapper {
   IOStatus Append(const rocksdb::Slice& data, const rocksdb::IOOptions& options,
                   rocksdb::IODebugContext* debug) override {
     const bool goes_on = has_room_() && (!conditional || (*conditional->go_on)());
-    return Note(goes_on ? target()->Append(data, options, debug)
-                        : IOStatus::NoSpace("a compaction is put off"));
+    return Note(goes_on ? target()->Append(data, options, debug) : IOStatus::NoSpace());
   }
 
  private:
@@ -45,12 +45,11 @@ class Table : public rocksdb::FSWritableFileOwnerWrapper {
 
 }  // namespace
 
-void CompactionRoom::OnTableStarted(bool by_compaction) {
-  compacting = by_compaction;
-  gave_up = false;
-}
+void CompactionRoom::OnTableStarted(bool by_compaction) { compacting = by_compaction; }
 
-bool CompactionRoom::GaveUp() { return std::exchange(gave_up, false); }
+bool CompactionRoom::GaveUp(const rocksdb::Status& failure) {
+  return failure.ToString().ends_with(kPutOff);
+}
 
 CompactionRoom::Condition::Condition(rocksdb::Env& env, const std::function<bool()>& go_on)
     : env_(env) {

@@ -22,8 +22,8 @@ class CompactionRoom : public rocksdb::FileSystemWrapper {
 
   // Before each table is created.
   static void OnTableStarted(bool by_compaction);
-  // Whether the last such table was given up, or found no room. It says so once.
-  static bool GaveUp();
+  // Whether a compaction failed because it was given up, or found no room.
+  static bool GaveUp(const rocksdb::Status& failure);
 
   // While one exists, compactions are also given up unless `go_on` holds. It must span one
   // compaction, and at its end deletes the tables of one that was given up. RocksDB would leave

@@ -9,6 +9,7 @@
 #include <cstdio>
 
 #include "base/logging.h"
+#include "engine/block_cache.h"
 #include "engine/block_ends.h"
 #include "engine/bloom_filter.h"
 #include "engine/filter_choice.h"
@@ -75,7 +76,7 @@ rocksdb::DBOptions DatabaseOptions(rocksdb::Env& env, int flush_threads, int com
   // Safe, since snapshots are taken only while nothing writes what they can see.
   options.unordered_write = true;
   options.max_background_flushes = flush_threads;
-  options.max_background_compactions = compaction_threads;
+  options.max_background_compactions = compaction_threads + 1;  // A Compactor's count too.
   options.max_open_files = TableFileLimit();
   options.max_manifest_file_size = 64 * kMiB;
   // A sync of the log waits behind all writes in flight, so each file keeps little in flight.
@@ -96,7 +97,7 @@ rocksdb::ColumnFamilyOptions FamilyOptions(const FamilyTraits& traits,
                                            const std::shared_ptr<runtime::Scheduler>& scheduler) {
   // Partitioned indexes and filters live in the cache, so memory does not grow with the data.
   rocksdb::BlockBasedTableOptions table;
-  table.block_cache = cache;
+  table.block_cache = traits.scattered_updates ? KeepFewDataBlocks(cache) : cache;
   table.block_size = traits.block_bytes;
   table.format_version = 5;  // TableFile reads the documents' tables too.
   table.checksum = rocksdb::kXXH3;
@@ -106,7 +107,7 @@ rocksdb::ColumnFamilyOptions FamilyOptions(const FamilyTraits& traits,
   table.index_shortening =
       rocksdb::BlockBasedTableOptions::IndexShorteningMode::kShortenSeparatorsAndSuccessor;
   table.flush_block_policy_factory = std::make_shared<BlockEnds>();
-  if (!traits.point_reads) table.index_block_restart_interval = 8;  // Index keys are often alike.
+  table.index_block_restart_interval = 8;  // Keys are often alike, so this shrinks it threefold.
 
   rocksdb::ColumnFamilyOptions options;
   if (traits.point_reads) {
@@ -133,10 +134,11 @@ rocksdb::ColumnFamilyOptions FamilyOptions(const FamilyTraits& traits,
   options.target_file_size_multiplier = 2;
   options.level0_file_num_compaction_trigger = 6;  // Room for SmallTables to work.
   if (traits.scattered_updates) {
-    // Each compaction of level 0 rewrites the whole level below. These
-    // halve the bytes rewritten, and filters keep the extra tables cheap for reads.
-    options.level0_file_num_compaction_trigger = 12;
-    options.max_bytes_for_level_base = std::max(options.max_bytes_for_level_base, 8 * flush_bytes);
+    // A Compactor goes first. RocksDB finds no level too large, and level 0 only near a stall.
+    options.level0_file_num_compaction_trigger = kSlowedAtTables - 4;
+    options.max_bytes_for_level_base = uint64_t{1} << 50;
+    // Otherwise it starts no compaction of any family while one of the Compactor's runs.
+    options.soft_pending_compaction_bytes_limit = 0;
   }
   options.level0_slowdown_writes_trigger = kSlowedAtTables;
   options.level0_stop_writes_trigger = kStoppedAtTables;

@@ -17,7 +17,7 @@ struct FamilyTraits {
   size_t block_bytes;
   bool point_reads = false;        // Its tables get Bloom filters.
   bool whole_filters = false;      // Those are not partitioned, while the cache can keep them all.
-  bool scattered_updates = false;  // Large values are overwritten all over its keys.
+  bool scattered_updates = false;  // Large values are overwritten all over. It needs a Compactor.
 };
 
 std::shared_ptr<rocksdb::Cache> NewBlockCache(uint64_t bytes);

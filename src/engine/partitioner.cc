@@ -16,6 +16,7 @@ constexpr size_t kMostIndexBytes = 16 << 20;
 constexpr size_t kLeastSeparators = 4;
 
 thread_local std::span<const std::string> thread_cuts;
+thread_local uint64_t thread_least_cut_bytes = 0;
 
 class Partitioner final : public rocksdb::SstPartitioner {
  public:
@@ -39,9 +40,13 @@ class Partitioner final : public rocksdb::SstPartitioner {
   }
 
  private:
-  bool PassesCut(const rocksdb::PartitionerRequest& request) const {
-    const auto next = std::ranges::upper_bound(cuts_, request.prev_user_key->ToStringView());
-    return next != cuts_.end() && *next <= request.current_user_key->ToStringView();
+  bool PassesCut(const rocksdb::PartitionerRequest& request) {
+    bool passes = false;
+    while (!cuts_.empty() && cuts_[0] <= request.current_user_key->ToStringView()) {
+      passes = cuts_[0] > request.prev_user_key->ToStringView();
+      cuts_ = cuts_.subspan(1);
+    }
+    return passes && request.current_output_file_size >= least_cut_bytes_;
   }
 
   // The file grows when a block ends, which RocksDB learns as it adds the key after that block.
@@ -59,7 +64,8 @@ class Partitioner final : public rocksdb::SstPartitioner {
   }
 
   const Partitioning::PrefixIds building_;
-  const std::span<const std::string> cuts_ = thread_cuts;
+  std::span<const std::string> cuts_ = thread_cuts;  // Those still ahead.
+  const uint64_t least_cut_bytes_ = thread_least_cut_bytes;
   uint64_t file_bytes_ = 0;
   size_t shared_ = 0;       // By the keys of the last request.
   size_t index_bytes_ = 0;  // Of this table's long separators.
@@ -67,7 +73,10 @@ class Partitioner final : public rocksdb::SstPartitioner {
 
 }  // namespace
 
-Partitioning::Cuts::Cuts(std::span<const std::string> keys) { thread_cuts = keys; }
+Partitioning::Cuts::Cuts(std::span<const std::string> keys, uint64_t least_bytes) {
+  thread_cuts = keys;
+  thread_least_cut_bytes = least_bytes;
+}
 
 Partitioning::Cuts::~Cuts() { thread_cuts = {}; }
 

@@ -27,10 +27,11 @@ class Partitioning final : public rocksdb::SstPartitionerFactory {
   // A later target has a greater prefix than any key of a compaction that has begun.
   void SetBuilding(PrefixIds building);
 
-  // While one exists, this thread's compactions also end a table before each of these sorted keys.
+  // While one exists, this thread's compactions also end a table before each of these sorted keys,
+  // if it has `least_bytes`.
   class Cuts {
    public:
-    explicit Cuts(std::span<const std::string> keys);
+    explicit Cuts(std::span<const std::string> keys, uint64_t least_bytes = 0);
     ~Cuts();
     Cuts(const Cuts&) = delete;
     Cuts& operator=(const Cuts&) = delete;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "engine/compaction_picker.h"
 #include "engine/compaction_room.h"
 #include "engine/partitioner.h"
 
@@ -85,7 +86,9 @@ bool TombstoneSweeper::Step(rocksdb::DB& db, std::span<rocksdb::ColumnFamilyHand
       // Overwritten entries pile up there, if the compaction that is due does not fit.
       const bool overdue =
           level.level == 0 &&
-          std::ssize(level.files) > db.GetOptions(family).level0_file_num_compaction_trigger;
+          level.files.size() >
+              std::min<size_t>(CompactionLimits::kLevel0Tables,
+                               db.GetOptions(family).level0_file_num_compaction_trigger);
       for (const rocksdb::SstFileMetaData& table : level.files) {
         const auto found = properties.find(table.db_path + table.name);
         // What a snapshot still sees would only be written again.

@@ -13,6 +13,7 @@
 #include "base/logging.h"
 #include "engine/cache_keeper.h"
 #include "engine/compaction_room.h"
+#include "engine/compactor.h"
 #include "engine/keep_after_failure.h"
 #include "engine/properties.h"
 #include "engine/reserve_files.h"
@@ -78,19 +79,20 @@ class Database::Listener : public rocksdb::EventListener {
   void OnFlushCompleted(rocksdb::DB* db, const rocksdb::FlushJobInfo& flush) override {
     if (flush.cf_name == FamilyName(Family::kMeta)) database_.OnFlushed(flush.largest_seqno);
     engine::FitToSize(*db, database_.handles_[flush.cf_id]);
-    database_.HurryUpkeepIfBehind(database_.handles_[flush.cf_id]);
+    database_.OnTablesChanged(database_.handles_[flush.cf_id]);
     database_.small_tables_.OnFlushed(*db, database_.handles_[flush.cf_id], flush.file_path,
                                       flush.table_properties.data_size);
   }
   // RocksDB holds no lock here, and has only reserved the inputs.
-  void OnCompactionBegin(rocksdb::DB* db, const rocksdb::CompactionJobInfo& job) override {
+  void OnCompactionBegin(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& job) override {
     if (job.compaction_reason == rocksdb::CompactionReason::kManualCompaction) return;
     uint64_t bytes = 0;
     for (const auto& [path, table] : job.table_properties) bytes += table->data_size;
-    database_.postponer_.Delay(bytes, [&] {
-      return database_.stopped_ || database_.scheduler_->upkeep_hurried() ||
-             engine::WritesAreSlowed(*db);
-    });
+    if (database_.open_) database_.Postpone(bytes);
+  }
+
+  void OnCompactionCompleted(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& job) override {
+    if (database_.open_) database_.OnTablesChanged(database_.handles_[job.cf_id]);
   }
   void OnTableFileCreationStarted(const rocksdb::TableFileCreationBriefInfo& table) override {
     engine::CompactionRoom::OnTableStarted(table.reason ==
@@ -99,7 +101,7 @@ class Database::Listener : public rocksdb::EventListener {
   // A compaction that lacks room or meets damage has changed nothing, so the store goes on.
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
     if (reason == rocksdb::BackgroundErrorReason::kCompaction &&
-        (engine::CompactionRoom::GaveUp() || status->IsCorruption())) {
+        (engine::CompactionRoom::GaveUp(*status) || status->IsCorruption())) {
       const rocksdb::Status cause = std::exchange(*status, rocksdb::Status::OK());
       if (cause.IsCorruption() && !database_.retired_) {
         database_.damaged_ = true;
@@ -197,6 +199,7 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
   for (rocksdb::ColumnFamilyHandle* handle : handles_) {
     if (engine::ExcuseLevel0(*db_, handle)) excused_.push_back(handle);
   }
+  StartCompactors(tuning.threads);
   const auto watch = [this](const std::stop_token&) { WatchStalls(); };
   stall_watch_ =
       std::make_unique<runtime::Periodic>(*scheduler_, "stalls", kStallWatchInterval, watch);
@@ -205,9 +208,13 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
 
 void Database::Close() {
   stall_watch_.reset();
+  open_ = false;
   db_->DisableManualCompaction();
   rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/true);
   small_tables_.Stop();
+  for (const auto& compactor : compactors_) {
+    if (compactor) compactor->Stop();
+  }
   for (rocksdb::ColumnFamilyHandle* handle : handles_) {
     db_->DestroyColumnFamilyHandle(handle).PermitUncheckedError();
   }
@@ -224,7 +231,36 @@ Database::~Database() {
   }
 }
 
+void Database::StartCompactors(int threads) {
+  const engine::Compactor::Hooks hooks{
+      .limits =
+          [this] {
+            return engine::CompactionLimits{.free_bytes =
+                                                ledger_->Room(runtime::Claim::kCompactions)};
+          },
+      .begin =
+          [this](uint64_t bytes) {
+            Postpone(bytes);
+            return !damaged_ && !stopped_;
+          }};
+  for (const Family family : {Family::kDocuments, Family::kClustered}) {
+    compactors_[static_cast<size_t>(family)] =
+        std::make_unique<engine::Compactor>(*db_, handle(family), threads, hooks);
+  }
+  open_ = true;
+  for (rocksdb::ColumnFamilyHandle* handle : handles_) OnTablesChanged(handle);
+}
+
+void Database::Postpone(uint64_t compaction_bytes) {
+  postponer_.Delay(compaction_bytes, [this] {
+    return !open_ || stopped_ || scheduler_->upkeep_hurried() || WritesAreSlowed();
+  });
+}
+
 void Database::WatchStalls() {
+  for (const auto& compactor : compactors_) {
+    if (compactor && compactor->debt_bytes() > 0) compactor->Wake();
+  }
   if (damaged_ && !std::exchange(compactions_off_, true)) {
     for (rocksdb::ColumnFamilyHandle* handle : handles_) engine::StopCompacting(*db_, handle);
     LogError("the store is damaged, so it is no longer compacted");
@@ -236,7 +272,14 @@ void Database::WatchStalls() {
   for (rocksdb::ColumnFamilyHandle* handle : handles_) engine::ScheduleDueCompactions(*db_, handle);
 }
 
-void Database::HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family) {
+uint64_t Database::PendingCompactionBytes() const {
+  uint64_t bytes = Property(rocksdb::DB::Properties::kEstimatePendingCompactionBytes);
+  for (const auto& compactor : compactors_) bytes += compactor ? compactor->debt_bytes() : 0;
+  return bytes;
+}
+
+void Database::OnTablesChanged(rocksdb::ColumnFamilyHandle* family) {
+  if (const auto& compactor = compactors_[family->GetID()]) compactor->Wake();
   if (engine::CountTables(*db_, family, 0) >= engine::kManyTables) scheduler_->HurryUpkeep();
 }
 
@@ -263,7 +306,7 @@ void Database::UpdateLedger() {
     most_older = std::max(most_older, older);
   }
   ledger_->SetNeed(runtime::Claim::kCompactions,
-                   newest + std::min(most_older, kLargeCompactionBytes));
+                   newest + std::min(most_older, std::max(kLargeCompactionBytes, 2 * largest)));
   ledger_->SetLargestTable(largest);
   ledger_->SetHeld(runtime::Claim::kColumns, columns_->coverage().column_bytes);
 }

@@ -33,6 +33,10 @@
 #include "store/layout.h"
 #include "store/tuning.h"
 
+namespace underway::engine {
+class Compactor;
+}
+
 namespace underway::store {
 
 inline constexpr const char* kFilesDirectory = "files";
@@ -55,8 +59,10 @@ class Database {
   engine::Postponer& postponer() { return postponer_; }
   runtime::Scheduler& scheduler() const { return *scheduler_; }
   const runtime::DiskLedger& ledger() const { return *ledger_; }
-  // After each flush or ingest. Well before writes stall, lets flushes and compactions go at once.
-  void HurryUpkeepIfBehind(rocksdb::ColumnFamilyHandle* family);
+  // After each change of its tables. Well before writes stall, lets flushes and compactions go at
+  // once.
+  void OnTablesChanged(rocksdb::ColumnFamilyHandle* family);
+  uint64_t PendingCompactionBytes() const;
   bool WritesAreSlowed() const;
   bool HasManyLevel0Tables() const;  // In any family.
   // See Store::UpdateLedger.
@@ -143,6 +149,8 @@ class Database {
   void NoteKey(Family family, std::string_view key, std::optional<std::string_view> value);
   void WriteToMemtables(rocksdb::WriteBatch& batch);
   void RecheckPinned(const rocksdb::SstFileMetaData& table) const;
+  void StartCompactors(int threads);
+  void Postpone(uint64_t compaction_bytes);
   void WatchStalls();
   void ClaimRoomToFlush();
   void StartFlush();
@@ -173,6 +181,8 @@ class Database {
   bool compactions_off_ = false;
   std::unique_ptr<runtime::Periodic> stall_watch_;
   engine::SmallTables small_tables_{*scheduler_};
+  std::array<std::unique_ptr<engine::Compactor>, kFamilyCount> compactors_;  // Of documents.
+  std::atomic<bool> open_ = false;  // RocksDB may compact before those exist.
   Epoch epoch_ = 0;
   Boundary last_;
   std::shared_ptr<Layer> layer_;

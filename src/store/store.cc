@@ -293,7 +293,7 @@ void Store::Ingest(std::span<TableWriter> tables, Flush flush) {
   Require(database.db().IngestExternalFiles(families), "ingest table files");
   for (const auto& ingest : families) {
     engine::FitToSize(database.db(), ingest.column_family);
-    database.HurryUpkeepIfBehind(ingest.column_family);
+    database.OnTablesChanged(ingest.column_family);
   }
 }
 
@@ -388,7 +388,7 @@ Statistics Store::statistics() const {
           state_->tuning.cache->GetCapacity() + state_->tuning.value_cache_bytes,
       .memtable_bytes = source->Property(Properties::kSizeAllMemTables),
       .table_bytes = source->Property(Properties::kLiveSstFilesSize),
-      .pending_compaction_bytes = source->Property(Properties::kEstimatePendingCompactionBytes),
+      .pending_compaction_bytes = source->PendingCompactionBytes(),
       .writes_slowed = source->WritesAreSlowed(),
       .postponed_compactions = source->postponer().waiting(),
       .columns = source->columns().coverage(),

@@ -1,0 +1,52 @@
+// Chooses the compactions of a family of documents. No I/O.
+//
+// The last level holds most of the data, and its tables divide the keys into ranges. Above each
+// range, the other levels are a stack of runs, newest on top. A new run takes a free level rather
+// than join a much larger one, runs merge several at a time, and the range with the most waiting
+// above it is merged whole. RocksDB's own picker rewrites a larger run at every level on the way.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace underway::engine {
+
+struct ListedTable {
+  std::string name;
+  std::string first_key, last_key;
+  uint64_t bytes = 0;
+  uint64_t entries = 0;
+  uint64_t tombstones = 0;  // Of those.
+  bool busy = false;        // Another compaction has it.
+};
+
+// Level 0 is listed newest first, and the others by key.
+using Levels = std::vector<std::vector<ListedTable>>;
+
+struct CompactionPlan {
+  std::vector<std::string> tables;
+  uint64_t bytes = 0;
+  std::string first_key, last_key;
+  int level = 0;
+  // The tables overlap no others, nor each other, so they need only move to the last level.
+  bool moves = false;
+  uint64_t table_bytes = 0;       // The most that a new table takes.
+  std::vector<std::string> cuts;  // New tables end before these keys,
+  uint64_t least_cut_bytes = 0;   // once they take this much.
+};
+
+struct CompactionLimits {
+  static constexpr size_t kLevel0Tables = 12;
+
+  uint64_t least_table_bytes = 64 << 20;
+  uint64_t free_bytes = UINT64_MAX;  // Of the disk.
+};
+
+std::optional<CompactionPlan> PickCompaction(const Levels& levels, const CompactionLimits& limits);
+
+// Roughly what must be rewritten before PickCompaction finds nothing.
+uint64_t CompactionDebt(const Levels& levels, const CompactionLimits& limits);
+
+}  // namespace underway::engine

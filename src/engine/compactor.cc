@@ -1,0 +1,79 @@
+#include "engine/compactor.h"
+
+#include "engine/partitioner.h"
+
+namespace underway::engine {
+namespace {
+
+constexpr size_t kBehindAtTables = CompactionLimits::kLevel0Tables + 2;  // In level 0.
+
+}  // namespace
+
+Compactor::Compactor(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, int threads, Hooks hooks)
+    : db_(db), family_(family), hooks_(std::move(hooks)), threads_("compact", threads) {}
+
+void Compactor::Wake() {
+  if (woken_.exchange(true)) return;
+  ++awake_;
+  threads_.Post([this] {
+    woken_ = false;
+    while (CompactOnce()) continue;
+    --awake_;
+  });
+}
+
+bool Compactor::CompactOnce() {
+  std::unique_lock lock(mutex_);
+  const Levels levels = List();
+  const CompactionLimits limits = hooks_.limits();
+  debt_bytes_ = CompactionDebt(levels, limits);
+  const auto waiting = std::ranges::count(levels[0], false, &ListedTable::busy);
+  const bool behind = static_cast<size_t>(waiting) >= kBehindAtTables;
+  if (!claimed_.empty() && !behind) return false;
+  const std::optional<CompactionPlan> plan = PickCompaction(levels, limits);
+  if (!plan) return false;
+  claimed_.insert(plan->tables.begin(), plan->tables.end());
+  lock.unlock();
+
+  // Level 0 overlaps everything, so its compaction is divided instead.
+  const bool alone = !levels[0].empty() && plan->tables[0] == levels[0][0].name;
+  if (behind && !alone) Wake();
+  const bool done = Run(*plan, behind && alone ? threads_.most_threads() : 1);
+  lock.lock();
+  for (const std::string& table : plan->tables) claimed_.erase(table);
+  return done;
+}
+
+Levels Compactor::List() const {
+  rocksdb::ColumnFamilyMetaData family;
+  db_.GetColumnFamilyMetaData(family_, &family);
+  Levels levels(family.levels.size());
+  for (const rocksdb::LevelMetaData& level : family.levels) {
+    for (const rocksdb::SstFileMetaData& table : level.files) {
+      levels[level.level].push_back({table.name, table.smallestkey, table.largestkey, table.size,
+                                     table.num_entries, table.num_deletions,
+                                     table.being_compacted || claimed_.contains(table.name)});
+    }
+  }
+  return levels;
+}
+
+// A failure that matters reaches the database's listener, as that of any compaction does.
+bool Compactor::Run(const CompactionPlan& plan, int threads) {
+  if (plan.moves) {
+    // Only RocksDB's own compactions move a table without rewriting it.
+    const rocksdb::Slice first(plan.first_key);
+    const rocksdb::Slice last(plan.last_key);
+    db_.SuggestCompactRange(family_, &first, &last).PermitUncheckedError();
+    return false;
+  }
+  if (!hooks_.begin(plan.bytes)) return false;
+  const Partitioning::Cuts cuts(plan.cuts, plan.least_cut_bytes);
+  rocksdb::CompactionOptions options;
+  options.compression = rocksdb::kDisableCompressionOption;  // As the family's.
+  options.output_file_size_limit = plan.table_bytes;
+  options.max_subcompactions = threads;
+  return db_.CompactFiles(options, family_, plan.tables, plan.level).ok();
+}
+
+}  // namespace underway::engine

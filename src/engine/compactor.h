@@ -1,0 +1,55 @@
+// Runs the compactions that compaction_picker.h chooses for one family. Thread-safe.
+//
+// RocksDB still compacts long runs of tombstones there, and level 0 should it get very high. It
+// checks each of these plans against its own work, so one that is out of date only fails.
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <set>
+
+#include "base/pool.h"
+#include "engine/compaction_picker.h"
+
+namespace underway::engine {
+
+class Compactor {
+ public:
+  struct Hooks {
+    std::function<CompactionLimits()> limits;
+    // Before each compaction, with its bytes. It may wait, and false calls it off.
+    std::function<bool(uint64_t)> begin = [](uint64_t) { return true; };
+  };
+
+  // It uses one of the threads while that keeps up.
+  Compactor(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, int threads, Hooks hooks);
+
+  // When the family's tables have changed, and now and then to try again what has failed.
+  void Wake();
+  // Once RocksDB's background work has been cancelled.
+  void Stop() { threads_.Stop(); }
+
+  bool idle() const { return awake_ == 0; }
+  uint64_t debt_bytes() const { return debt_bytes_; }
+
+ private:
+  // Returns whether it has compacted anything.
+  bool CompactOnce();
+  Levels List() const;
+  bool Run(const CompactionPlan& plan, int threads);
+
+  rocksdb::DB& db_;
+  rocksdb::ColumnFamilyHandle* const family_;
+  const Hooks hooks_;
+  std::atomic<bool> woken_ = false;
+  std::atomic<int> awake_ = 0;
+  std::atomic<uint64_t> debt_bytes_ = 0;
+  std::mutex mutex_;
+  std::set<std::string> claimed_;  // By plans, of which RocksDB may not have heard yet.
+  Pool threads_;
+};
+
+}  // namespace underway::engine

@@ -1,0 +1,92 @@
+#include "engine/compaction_picker.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "unit/engine/model_levels.h"
+
+namespace underway::engine {
+namespace {
+
+constexpr uint32_t kPerFlush = 20;
+constexpr uint64_t kDocumentBytes = ModelLevels::kDocumentBytes;
+
+class Family {
+ public:
+  explicit Family(uint32_t documents, uint64_t free_bytes = UINT64_MAX)
+      : model({.least_table_bytes = 64 * kDocumentBytes, .free_bytes = free_bytes}),
+        versions_(documents) {
+    for (uint32_t key = 0; key < documents; ++key) Write(key);
+  }
+
+  void Write(uint32_t key, bool deletes = false) {
+    unflushed_.push_back({key, ++writes_, deletes});
+    versions_[key] = deletes ? 0 : writes_;
+    if (unflushed_.size() == kPerFlush) model.Flush(std::exchange(unflushed_, {}));
+    most_bytes = std::max(most_bytes, model.stored_bytes);
+  }
+  void Churn(int writes, int deletes_in_ten = 0) {
+    for (int i = 0; i < writes; ++i) Write(random_() % versions_.size(), i % 10 < deletes_in_ten);
+  }
+  void ExpectNewestVersions() const {
+    for (uint32_t key = 0; key < versions_.size(); ++key) {
+      ASSERT_EQ(model.Find(key), versions_[key]) << key;
+    }
+  }
+
+  ModelLevels model;
+  uint64_t most_bytes = 0;
+
+ private:
+  std::vector<uint32_t> versions_;
+  std::vector<ModelLevels::Record> unflushed_;
+  uint32_t writes_ = 0;
+  std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+};
+
+TEST(CompactionPickerTest, NeverPutsAVersionBeneathAnOlderOne) {
+  Family family(6000);
+  for (int round = 0; round < 4; ++round) {
+    family.Churn(3000, 2);
+    family.ExpectNewestVersions();
+  }
+}
+
+TEST(CompactionPickerTest, MovesTablesOfAscendingKeysWithoutRewritingThem) {
+  const Family family(6000);
+  EXPECT_LE(family.model.rewritten_bytes,
+            CompactionLimits::kLevel0Tables * kPerFlush * kDocumentBytes);
+  EXPECT_LT(family.model.levels()[0].size(), CompactionLimits::kLevel0Tables);
+}
+
+TEST(CompactionPickerTest, SpendsSpaceOnFewerRewritesOnlyIfTheDiskHasRoom) {
+  constexpr uint64_t kLiveBytes = 12'000 * kDocumentBytes;
+  Family roomy(12'000);
+  Family tight(12'000, kLiveBytes / 5);
+  roomy.Churn(24'000);
+  tight.Churn(24'000);
+  EXPECT_LT(roomy.most_bytes, kLiveBytes * 13 / 10);
+  EXPECT_LT(tight.most_bytes, kLiveBytes * 23 / 20);
+  EXPECT_LT(roomy.model.rewritten_bytes, 2 * kLiveBytes * 5);
+  EXPECT_LT(roomy.model.rewritten_bytes, tight.model.rewritten_bytes);
+  EXPECT_LT(tight.model.largest_compaction_bytes, kLiveBytes / 10);
+}
+
+TEST(CompactionPickerTest, FreesDeletedDocumentsThoughTheirTombstonesAreSmall) {
+  Family family(6000);
+  for (uint32_t key = 0; key < 4800; ++key) family.Write(key * 7 % 6000, /*deletes=*/true);
+  EXPECT_LT(family.model.stored_bytes, 2000 * kDocumentBytes);
+}
+
+TEST(CompactionPickerTest, LeavesAloneWhatAnotherCompactionHas) {
+  Levels levels(7);
+  levels[0].assign(CompactionLimits::kLevel0Tables, {"new", "a", "z", 100});
+  levels[1] = {{"older", "m", "n", 100}};
+  EXPECT_TRUE(PickCompaction(levels, {}));
+  levels[1][0].busy = true;
+  EXPECT_FALSE(PickCompaction(levels, {}));
+}
+
+}  // namespace
+}  // namespace underway::engine
