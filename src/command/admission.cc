@@ -6,6 +6,7 @@
 #include "base/coding.h"
 #include "command/audit.h"
 #include "command/change_streams.h"
+#include "command/fetch_first.h"
 #include "command/service.h"
 #include "command/transactions.h"
 #include "member/member.h"
@@ -235,7 +236,7 @@ void ClaimNumber(Call& call) {
   const Clock::time_point now = Clock::now();
   switch (call.service().write_numbers().Claim(AttemptOf(call), now)) {
     case WriteNumbers::Verdict::kAdmitted:
-      return AdmitByKind(call);
+      return FetchFirst(call, AdmitByKind);
     case WriteNumbers::Verdict::kTooOld:
       Fail(Code::kTransactionTooOld, "txnNumber {} is less than the session's last",
            *call.request().txn_number);
@@ -276,7 +277,7 @@ void Admit(Call& call) {
     NoteTransactionNumber(call);
     return JoinTransaction(call, AdmitAtTurn);
   }
-  MayShareNumber(call) ? ClaimNumber(call) : AdmitByKind(call);
+  MayShareNumber(call) ? ClaimNumber(call) : FetchFirst(call, AdmitByKind);
 }
 
 void ReleaseNumber(const Call& call) {

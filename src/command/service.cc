@@ -13,7 +13,7 @@ namespace underway::command {
 namespace {
 
 constexpr int kCheckThreads = 4;
-constexpr int kDiskThreads = 32;
+constexpr int kDiskThreads = 96;  // For 100,000 reads a second that take 1 ms each.
 constexpr int kStatusThreads = 4;
 constexpr auto kHungRead = std::chrono::seconds(3);
 constexpr auto kTidyPeriod = std::chrono::seconds(1);

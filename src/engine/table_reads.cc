@@ -23,6 +23,12 @@ constexpr size_t kMaxShortReadBytes = 1 << 20;
 // A larger read is made in pieces, or on a slow disk it would pass for one that hangs.
 constexpr size_t kMaxJudgedBytes = 512 << 10;
 
+// A needless trip to the disk pool costs a fraction of what a refused read does.
+constexpr int kGuessesPerRefusal = 24;
+constexpr int kMostGuesses = 8 * kGuessesPerRefusal;
+
+thread_local int guesses_left = 0;
+
 bool AvoidsDisk() { return Operation::Current() != nullptr && Operation::Current()->avoids_disk(); }
 
 IOStatus Refuse() {
@@ -61,6 +67,7 @@ class ReadOnlyFile : public rocksdb::FSRandomAccessFile {
       if (got > 0) {
         done += got;
       } else if (flags != 0 && (got == 0 || errno == EAGAIN)) {
+        guesses_left = std::min(guesses_left + kGuessesPerRefusal, kMostGuesses);
         return Refuse();
       } else if (flags != 0) {
         flags = 0;  // Some file systems, such as tmpfs, cannot tell.
@@ -144,6 +151,10 @@ class LocalFiles : public rocksdb::FileSystemWrapper {
 };
 
 }  // namespace
+
+bool ExpectsDisk() { return guesses_left > 0; }
+
+void NoteDiskExpected() { --guesses_left; }
 
 bool TooLargeToRead(size_t bytes) {
   if (bytes <= kMaxInlineReadBytes || !AvoidsDisk()) return false;

@@ -25,6 +25,14 @@ bool CachedDocuments::Has(std::string_view doc_key) {
   return snapshot_.database_->values().MayHold(StoredKey(doc_key));
 }
 
+bool CachedDocuments::HasId(std::string_view id_key) {
+  if (collection_.format().version == 1) return Has(id_key);
+  const Prefix ids = collection_.layout().live.targets[1].prefix;
+  const std::string key = (PrefixBytes(ids) + static_cast<char>(Section::kData)).append(id_key);
+  return snapshot_.database_->values().Peek(key, snapshot_.epoch_, value_) &&
+         Has(value_.append(id_key));
+}
+
 size_t CachedDocuments::Read(std::span<const std::string> doc_keys,
                              absl::FunctionRef<void(size_t, std::string_view)> visit) {
   engine::ValueCache& cache = snapshot_.database_->values();

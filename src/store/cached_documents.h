@@ -23,6 +23,8 @@ class CachedDocuments {
   void Prefetch(std::string_view doc_key);
   // Whether Read is likely to find the document in the cache.
   bool Has(std::string_view doc_key);
+  // The same for CollectionView::FindById.
+  bool HasId(std::string_view id_key);
   // Visits, in order, those that exist at the snapshot, cached or not. Several at a time, so that
   // their misses of the processor's cache overlap. Returns how many were not cached.
   size_t Read(std::span<const std::string> doc_keys,
