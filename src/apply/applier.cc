@@ -37,6 +37,15 @@ size_t IndexWeight(const effect::Write& write, size_t indexes) {
   return size - logged + indexes * size * size / 24 / kWorstToWeight;
 }
 
+// Another core has just written each entry.
+void Prefetch(std::string_view payload) {
+  constexpr size_t kLineBytes = 64;
+  constexpr size_t kMostBytes = 1280;
+  for (size_t at = 0; at < std::min(payload.size(), kMostBytes); at += kLineBytes) {
+    __builtin_prefetch(payload.data() + at, /*rw=*/0, /*locality=*/2);
+  }
+}
+
 // Null if the change is refused or changes nothing.
 std::shared_ptr<const catalog::Catalog> Changed(const catalog::Catalog& before,
                                                 const catalog::Change& change, int64_t wall_ms) {
@@ -247,6 +256,7 @@ void Applier::Apply(std::span<const Committed> entries) {
   Position position = s.applied = s.store.Current()->position();
   for (const Committed& committed : entries) {
     CHECK(committed.position == ++position);
+    if (&committed != &entries.back()) Prefetch((&committed)[1].payload);
     s.Take(committed);
     if (position != finished.awaited()) continue;
     s.FinishRun(position);

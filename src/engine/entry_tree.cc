@@ -1,5 +1,7 @@
 #include "engine/entry_tree.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <memory>
 #include <thread>
@@ -26,6 +28,9 @@ class Shared {
 // head means a lesser key.
 uint64_t Head(std::string_view key, size_t skip) {
   if (key.size() >= skip + 8) return LoadBigEndian64(key.data() + skip);
+  if (key.size() >= 8 && key.size() > skip) {
+    return LoadBigEndian64(key.end() - 8) << 8 * (skip + 8 - key.size());
+  }
   char padded[8] = {};
   if (key.size() > skip) key.copy(padded, sizeof padded, skip);
   return LoadBigEndian64(padded);
@@ -39,6 +44,10 @@ VersionedKey VersionedKey::FromInternal(std::string_view internal) {
 }
 
 VersionedKey VersionedKey::FromEntry(const char* entry) {
+  const auto first = static_cast<uint8_t>(*entry);
+  if (first < 0x80) [[likely]] {
+    return FromInternal({entry + 1, first});
+  }
   constexpr size_t kMaxVarintBytes = 5;
   Reader reader({entry, kMaxVarintBytes});
   const size_t size = reader.Varint();
@@ -95,6 +104,15 @@ struct EntryTree::Node {
       search.IsPast(entries[middle]) ? first = middle + 1 : last = middle;
     }
     return first;
+  }
+
+  // The entry that Rank will compare first, if any.
+  void PrefetchTie(const Search& search) const {
+    const uint64_t sought = Head(search.sought.key, skip);
+    const int size = count;
+    int first = 0;
+    for (int i = 0; i < size; ++i) first += heads[i] < sought;
+    if (first < size && heads[first] == sought) __builtin_prefetch(entries[first]);
   }
 
   void InsertAt(int at, const char* entry) {
@@ -169,24 +187,73 @@ Kind* EntryTree::New() {
 
 EntryTree::EntryTree(Allocate allocate) : allocate_(std::move(allocate)), root_(New<Node>()) {}
 
-bool EntryTree::Descend(const Search& search, bool stop_if_full, Path& path) const {
+inline bool EntryTree::Begin(Path& path) const {
   path = {.node = root_};
   path.version = path.node->BeginRead();
-  if (path.node != root_) return false;
+  return path.node == root_;
+}
+
+inline void EntryTree::Leave(const Search& search, Path& path) {
+  path.parent = static_cast<Branch*>(path.node);
+  path.parent_version = path.version;
+  path.slot = path.parent->Rank(search);
+  path.node = path.parent->children[path.slot];
+  for (size_t offset = 0; offset < sizeof(Node); offset += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const char*>(path.node) + offset);
+  }
+}
+
+inline bool EntryTree::Arrive(Path& path) {
+  path.version = path.node->BeginRead();
+  return path.parent->IsStill(path.parent_version);
+}
+
+bool EntryTree::Descend(const Search& search, bool stop_if_full, Path& path) const {
+  if (!Begin(path)) return false;
   while (!path.node->is_leaf && !(stop_if_full && path.node->count == kWidth)) {
-    path.parent = static_cast<Branch*>(path.node);
-    path.parent_version = path.version;
-    path.slot = path.parent->Rank(search);
-    path.node = path.parent->children[path.slot];
-    for (size_t offset = 0; offset < sizeof(Node); offset += kCacheLineBytes) {
-      __builtin_prefetch(reinterpret_cast<const char*>(path.node) + offset);
-    }
+    Leave(search, path);
     path.share /= path.parent->count + 1;
     path.before += path.share * path.slot;
-    path.version = path.node->BeginRead();
-    if (!path.parent->IsStill(path.parent_version)) return false;
+    if (!Arrive(path)) return false;
   }
   return true;
+}
+
+// All descend a level in turn. One that meets a change or a full leaf starts over by itself.
+void EntryTree::InsertAll(std::span<const Insertion> insertions) {
+  struct Descent {
+    Search search;
+    Path path;
+    bool sound;
+    bool arrived;
+  };
+  absl::InlinedVector<Descent, kMostInsertions> descents;
+  for (const auto& [tree, entry] : insertions) {
+    Descent& each = descents.emplace_back(Search{VersionedKey::FromEntry(entry), Search::kAfter});
+    each.sound = each.arrived = tree->Begin(each.path);
+  }
+  for (bool moving = true; std::exchange(moving, false);) {
+    for (auto& [search, path, sound, arrived] : descents) {
+      if (sound && !std::exchange(arrived, true)) sound = Arrive(path);
+      if (!sound || path.node->is_leaf) continue;
+      Leave(search, path);
+      arrived = false;
+      moving = true;
+    }
+  }
+  for (const Descent& each : descents) {
+    if (each.sound) each.path.node->PrefetchTie(each.search);
+  }
+  for (size_t i = 0; i < descents.size(); ++i) {
+    const Descent& each = descents[i];
+    Node& leaf = *each.path.node;
+    if (each.sound && leaf.count < kWidth && leaf.TryLock(each.path.version)) {
+      leaf.InsertAt(leaf.Rank(each.search), insertions[i].entry);
+      leaf.Unlock();
+    } else {
+      insertions[i].tree->Insert(insertions[i].entry);
+    }
+  }
 }
 
 // Full nodes are split on the way down, so a parent always has room.

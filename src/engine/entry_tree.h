@@ -12,6 +12,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <span>
 #include <string_view>
 
 namespace underway::engine {
@@ -70,6 +71,13 @@ class EntryTree {
 
   // The entry outlives the tree, and no other has the same key and version.
   void Insert(const char* entry);
+  // The same for several entries, of any trees, whose misses of the processor's cache then overlap.
+  struct Insertion {
+    EntryTree* tree;
+    const char* entry;
+  };
+  static constexpr size_t kMostInsertions = 16;
+  static void InsertAll(std::span<const Insertion> insertions);
 
   uint64_t EstimateEntriesBefore(VersionedKey key) const;
 
@@ -78,6 +86,10 @@ class EntryTree {
 
   // False if a writer got in the way. With `stop_if_full`, it ends at the first full node.
   bool Descend(const Search& search, bool stop_if_full, Path& path) const;
+  // Its parts: to the root, and on to a child, which is only prefetched until Arrive.
+  bool Begin(Path& path) const;
+  static void Leave(const Search& search, Path& path);
+  static bool Arrive(Path& path);
   void Split(const Path& path);
   template <class Kind>
   Kind* New();

@@ -17,6 +17,19 @@ using rocksdb::Slice;
 
 thread_local std::vector<const EntryTree*>* opened = nullptr;
 
+struct Group {
+  void Add(EntryTree::Insertion insertion) {
+    insertions[size++] = insertion;
+    if (size == insertions.size()) Finish();
+  }
+  void Finish() { EntryTree::InsertAll({insertions.data(), std::exchange(size, 0)}); }
+
+  bool open;
+  size_t size;
+  std::array<EntryTree::Insertion, EntryTree::kMostInsertions> insertions;
+};
+thread_local Group group;
+
 VersionedKey Sought(const Slice& internal_key, const char* entry) {
   return entry != nullptr ? VersionedKey::FromEntry(entry)
                           : VersionedKey::FromInternal(internal_key.ToStringView());
@@ -71,7 +84,10 @@ class TreeMemtable : public MemTableRep {
           return MemTableRep::Allocate(bytes, &memory);
         }) {}
 
-  void Insert(rocksdb::KeyHandle entry) override { tree_.Insert(static_cast<const char*>(entry)); }
+  void Insert(rocksdb::KeyHandle handle) override {
+    const auto* entry = static_cast<const char*>(handle);
+    group.open ? group.Add({&tree_, entry}) : tree_.Insert(entry);
+  }
   void InsertConcurrently(rocksdb::KeyHandle entry) override { Insert(entry); }
 
   bool Contains(const char* entry) const override {
@@ -127,6 +143,13 @@ class Factory : public rocksdb::MemTableRepFactory {
 };
 
 }  // namespace
+
+GroupedInserts::GroupedInserts() { group.open = true; }
+
+GroupedInserts::~GroupedInserts() {
+  group.Finish();
+  group.open = false;
+}
 
 std::vector<const EntryTree*> OpenedMemtables(const std::function<void()>& make_iterator) {
   std::vector<const EntryTree*> trees;

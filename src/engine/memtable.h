@@ -16,6 +16,16 @@ class EntryTree;
 // For families with the default comparator and no prefix extractor.
 std::shared_ptr<rocksdb::MemTableRepFactory> NewMemtableFactory();
 
+// While one exists, this thread's entries may enter their memtables late, several at a time.
+// Nothing may read them or seal a memtable meanwhile.
+class GroupedInserts {
+ public:
+  GroupedInserts();
+  ~GroupedInserts();
+  GroupedInserts(const GroupedInserts&) = delete;
+  GroupedInserts& operator=(const GroupedInserts&) = delete;
+};
+
 // Those that `make_iterator` opens, in order. RocksDB's own iterators hide their tombstones.
 std::vector<const EntryTree*> OpenedMemtables(const std::function<void()>& make_iterator);
 

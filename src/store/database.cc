@@ -15,6 +15,7 @@
 #include "engine/compaction_room.h"
 #include "engine/compactor.h"
 #include "engine/keep_after_failure.h"
+#include "engine/memtable.h"
 #include "engine/properties.h"
 #include "engine/reserve_files.h"
 #include "engine/stalls.h"
@@ -356,6 +357,7 @@ void Database::Write(rocksdb::WriteBatch& batch) {
   CacheUpdater updater(*this);
   CHECK(batch.Iterate(&updater).ok());
   updater.Finish();
+  const engine::GroupedInserts grouped;
   WriteToMemtables(batch);
 }
 

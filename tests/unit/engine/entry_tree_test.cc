@@ -93,6 +93,33 @@ TEST(EntryTreeTest, AgreesWithASortedList) {
   }
 }
 
+TEST(EntryTreeTest, ThreadsThatInsertGroupsLeaveEveryTreeInOrder) {
+  constexpr size_t kPerGroup = EntryTree::kMostInsertions / 2;
+  constexpr size_t kThreads = 3;
+  std::mt19937_64 random(5);
+  const std::vector<std::string> entries = SortedEntries(3000 * kPerGroup, random);
+  std::vector<const char*> order = Pointers(entries);
+  std::ranges::shuffle(order, random);
+  Arena arena;
+  EntryTree first(std::ref(arena));
+  EntryTree second(std::ref(arena));
+  std::vector<std::jthread> threads(kThreads);
+  for (size_t thread = 0; thread < kThreads; ++thread) {
+    threads[thread] = std::jthread([&, thread] {
+      for (size_t at = thread * kPerGroup; at < order.size(); at += kThreads * kPerGroup) {
+        std::vector<EntryTree::Insertion> group;
+        for (const char* entry : std::span(order).subspan(at, kPerGroup)) {
+          group.insert(group.end(), {{&first, entry}, {&second, entry}});
+        }
+        EntryTree::InsertAll(group);
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(Walk(first, true), Pointers(entries));
+  EXPECT_EQ(Walk(second, true), Pointers(entries));
+}
+
 TEST(EntryTreeTest, ReadersMissNothingWhileOthersInsert) {
   std::mt19937_64 random(2);
   for (int round = 0; round < 30; ++round) {
