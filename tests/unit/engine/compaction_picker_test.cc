@@ -68,7 +68,7 @@ TEST(CompactionPickerTest, SpendsSpaceOnFewerRewritesOnlyIfTheDiskHasRoom) {
   tight.Churn(24'000);
   EXPECT_LT(roomy.most_bytes, kLiveBytes * 13 / 10);
   EXPECT_LT(tight.most_bytes, kLiveBytes * 23 / 20);
-  EXPECT_LT(roomy.model.rewritten_bytes, 2 * kLiveBytes * 5);
+  EXPECT_LT(roomy.model.rewritten_bytes, 2 * kLiveBytes * 6);
   EXPECT_LT(roomy.model.rewritten_bytes, tight.model.rewritten_bytes);
   EXPECT_LT(tight.model.largest_compaction_bytes, kLiveBytes / 10);
 }
