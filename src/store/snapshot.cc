@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/operation.h"
 #include "store/database.h"
 #include "store/rocks.h"
 #include "store/schema.h"
@@ -21,6 +22,17 @@ std::string SectionBase(Prefix prefix, Section section) {
 Cursor ScanData(const Snapshot& snapshot, Prefix prefix, const KeyRange& range, Direction direction,
                 Access access) {
   return {snapshot, prefix.family, SectionBase(prefix, Section::kData), range, direction, access};
+}
+
+// After so many documents in a row that were in memory, the rest probably are too.
+constexpr int kMostNeedlessReads = 2;
+
+bool StartsDisk(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const std::string& key) {
+  Operation probe;
+  probe.AvoidDisk();
+  const Operation::Scope scope(probe);
+  rocksdb::PinnableSlice value;
+  return db.Get(BaseReadOptions(), family, key, &value).IsIOError();
 }
 
 Prefix IdsPrefix(const Layout& layout) {
@@ -60,8 +72,19 @@ bool CollectionView::Fetch(std::string_view doc_key, Record& record, Access acce
 }
 
 void CollectionView::Prefetch(std::span<const std::string_view> doc_keys) const {
-  snapshot_->database_->values().PrefetchValues(
-      SectionBase(layout().live.documents().prefix, Section::kData), doc_keys);
+  Database& database = *snapshot_->database_;
+  const std::string base = SectionBase(layout().live.documents().prefix, Section::kData);
+  database.values().PrefetchValues(base, doc_keys);
+  if (Operation::Current() == nullptr || Operation::Current()->avoids_disk()) return;
+  // A read that may not wait still starts the disk, so all of them are under way at once.
+  rocksdb::ColumnFamilyHandle* family = database.handle(layout().live.documents().prefix.family);
+  int needless = 0;
+  for (const std::string_view doc_key : doc_keys) {
+    const std::string key = base + std::string(doc_key);
+    if (database.values().MayHold(key)) continue;
+    needless = StartsDisk(database.db(), family, key) ? 0 : needless + 1;
+    if (needless == kMostNeedlessReads) return;
+  }
 }
 
 Cursor CollectionView::ScanDocuments(const KeyRange& range, Direction direction,
