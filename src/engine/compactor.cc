@@ -1,6 +1,9 @@
 #include "engine/compactor.h"
 
+#include <utility>
+
 #include "engine/partitioner.h"
+#include "engine/properties.h"
 
 namespace underway::engine {
 namespace {
@@ -24,6 +27,14 @@ void Compactor::Wake() {
 
 bool Compactor::CompactOnce() {
   std::unique_lock lock(mutex_);
+  // Listing the tables holds up apply, and most flushes make nothing due.
+  int older = 0;
+  for (int level = 1; level < db_.NumberLevels(family_); ++level) {
+    older += CountTables(db_, family_, level);
+  }
+  const bool due =
+      std::cmp_greater_equal(CountTables(db_, family_, 0), CompactionLimits::kLevel0Tables);
+  if (!due && settled_at_ == older) return false;
   const Levels levels = List();
   const CompactionLimits limits = hooks_.limits();
   debt_bytes_ = CompactionDebt(levels, limits);
@@ -31,6 +42,7 @@ bool Compactor::CompactOnce() {
   const bool behind = static_cast<size_t>(waiting) >= kBehindAtTables;
   if (!claimed_.empty() && !behind) return false;
   const std::optional<CompactionPlan> plan = PickCompaction(levels, limits);
+  settled_at_ = plan || debt_bytes_ > 0 ? std::nullopt : std::optional(older);
   if (!plan) return false;
   claimed_.insert(plan->tables.begin(), plan->tables.end());
   lock.unlock();

@@ -49,6 +49,7 @@ class Compactor {
   std::atomic<uint64_t> debt_bytes_ = 0;
   std::mutex mutex_;
   std::set<std::string> claimed_;  // By plans, of which RocksDB may not have heard yet.
+  std::optional<int> settled_at_;  // The tables beneath level 0, if nothing was due last time.
   Pool threads_;
 };
 

@@ -76,10 +76,14 @@ class Model {
       *bytes = Scaled(*bytes);
     }
     options.sst_partitioner_factory = std::make_shared<engine::Partitioning>();
+    const engine::CompactionLimits limits{.least_table_bytes = options.target_file_size_base};
+    if (settings.options.empty()) {  // The load then leaves tables as a Compactor would have.
+      options.target_file_size_base =
+          std::max(limits.least_table_bytes, settings.records * kValueBytes / 512);
+    }
     rocksdb::DB* opened = nullptr;
     Require(rocksdb::DB::Open(options, dir_.path(), &opened), "open the model");
     db_.reset(opened);
-    const engine::CompactionLimits limits{.least_table_bytes = options.target_file_size_base};
     compactor_.emplace(*db_, db_->DefaultColumnFamily(), 1,
                        engine::Compactor::Hooks{.limits = [limits] { return limits; }});
   }

@@ -1,0 +1,75 @@
+#include "engine/compactor.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <rocksdb/convenience.h>
+
+#include <random>
+#include <thread>
+
+#include "engine/options.h"
+#include "engine/partitioner.h"
+#include "engine/properties.h"
+#include "support/temp_dir.h"
+
+namespace underway::engine {
+namespace {
+
+constexpr int kKeys = 12'000;
+
+std::string KeyOf(uint64_t number) { return fmt::format("keys{:08}", number); }
+
+TEST(CompactorTest, KeepsEveryNewestVersionBesideFlushesAndOtherCompactions) {
+  const test::TempDir directory;
+  rocksdb::Options options(
+      DatabaseOptions(*rocksdb::Env::Default(), 1, 2),
+      FamilyOptions({.block_bytes = 4096, .point_reads = true, .scattered_updates = true},
+                    NewBlockCache(1 << 20), 1 << 20, std::make_shared<runtime::Scheduler>()));
+  options.create_if_missing = true;
+  options.compression = rocksdb::kNoCompression;
+  options.target_file_size_base = 128 << 10;
+  options.sst_partitioner_factory = std::make_shared<Partitioning>();
+  rocksdb::DB* opened = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, directory.path(), &opened).ok());
+  const std::unique_ptr<rocksdb::DB> db(opened);
+  const CompactionLimits limits{.least_table_bytes = options.target_file_size_base};
+  Compactor compactor(*db, db->DefaultColumnFamily(), 3, {.limits = [limits] { return limits; }});
+
+  std::map<std::string, std::string> expected;
+  std::mt19937 random(3);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  rocksdb::WriteOptions unlogged;
+  unlogged.disableWAL = true;
+  for (int flush = 1; flush <= 160; ++flush) {
+    for (int i = 0; i < (flush <= 16 ? kKeys / 8 : 60); ++i) {
+      const std::string key = KeyOf(random() % kKeys);
+      if (random() % 8 == 0) {
+        expected.erase(key);
+        ASSERT_TRUE(db->Delete(unlogged, key).ok());
+      } else {
+        ASSERT_TRUE(db->Put(unlogged, key, expected[key] = fmt::format("{:150}", flush)).ok());
+      }
+    }
+    ASSERT_TRUE(db->Flush({}).ok());
+    if (flush % 40 >= 18 || flush % 40 == 0) compactor.Wake();  // So it also falls behind.
+    if (flush % 50 != 0) continue;
+    const std::string first = KeyOf(random() % kKeys);
+    const rocksdb::Slice bound(first);
+    rocksdb::CompactRangeOptions beside;
+    beside.exclusive_manual_compaction = false;
+    ASSERT_TRUE(db->CompactRange(beside, &bound, &bound).ok());
+  }
+  while (!compactor.idle() || compactor.debt_bytes() > 0) {
+    if (compactor.idle()) compactor.Wake();
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+
+  EXPECT_LT(CountTables(*db, db->DefaultColumnFamily(), 0), CompactionLimits::kLevel0Tables);
+  for (int number = 0; number < kKeys; ++number) {
+    std::string value;
+    db->Get({}, KeyOf(number), &value).PermitUncheckedError();
+    ASSERT_EQ(value, expected[KeyOf(number)]) << number;
+  }
+}
+
+}  // namespace
+}  // namespace underway::engine
