@@ -15,6 +15,8 @@ The lists below say what each design note decided.
 - [Catching up by copy: the decisions](design/catch-up.md): The receiver asks for each piece of a copy and spools new entries meanwhile, and that spool becomes its log.
 - [Health means progress](design/health.md): A member is healthy if it keeps pace with the majority, and not merely if it sends heartbeats.
 - [Handing over without an error](design/handover.md): A leader tells drivers first, and goes on taking writes until they stop.
+- [Who leads](design/who-leads.md): One ranking moves the lead, and a bridge masks a partial partition.
+- [Quick failover](design/quick-failover.md): Followers stand at once, in a line that the leader has named.
 
 ## Storage
 

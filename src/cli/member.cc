@@ -1,14 +1,17 @@
-// `underway member add|remove|step-down|force`.
+// `underway member add|set|remove|step-down|force`.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <condition_variable>
 #include <thread>
 
 #include "bson/fields.h"
 #include "cli/commands.h"
 #include "cli/key_option.h"
 #include "cli/options.h"
+#include "cli/set_configuration.h"
+#include "cli/terminal.h"
 #include "client/client.h"
 
 namespace underway::cli {
@@ -18,84 +21,109 @@ using client::Client;
 using client::Command;
 using Hosts = std::vector<std::string>;
 
-struct Configuration {
-  std::string name;
-  int64_t version = 0;
-  Hosts hosts;
+// Shows how far a new member is with catching up, for as long as this lives.
+class JoinProgress {
+ public:
+  JoinProgress(const Client& client, std::string address)
+      : client_(client.topology()), address_(std::move(address)) {}
+
+ private:
+  void Watch(const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    const auto stopped = [&] { return stop.stop_requested(); };
+    while (!std::condition_variable_any().wait_for(lock, stop, std::chrono::seconds(1), stopped)) {
+      try {
+        if (client_.topology()->Current().Reaches(address_)) Show();
+      } catch (const Error&) {
+        continue;  // It may not know the login yet. The leader says if it never joins.
+      }
+    }
+  }
+
+  void Show() {
+    const std::string text =
+        CatchUpText(client_.RunOn(address_, "admin", Command("replSetGetStatus", 1).Finish()));
+    if (!text.empty()) display_.Show({{{address_, text}, text.substr(0, text.find(','))}});
+  }
+
+  Client client_;
+  const std::string address_;
+  ProgressDisplay display_;
+  std::jthread thread_{[this](const std::stop_token& stop) { Watch(stop); }};
 };
-
-Configuration ReadConfiguration(Client& client, const std::string& address) {
-  const bson::Document reply =
-      client.RunOn(address, "admin", Command("replSetGetConfig", 1).Finish());
-  const bson::View config = bson::ToDocument(bson::Field(reply, "config"));
-  Configuration result{std::string(bson::ToString(bson::Field(config, "_id"))),
-                       bson::ToInteger(bson::Field(config, "version"))};
-  for (const bson::Element& member : bson::ToArray(bson::Field(config, "members"))) {
-    result.hosts.emplace_back(bson::ToString(bson::Field(bson::ToDocument(member), "host")));
-  }
-  return result;
-}
-
-// `edited` has the version that it was made from.
-bson::Builder ReconfigCommand(const Configuration& edited) {
-  bson::Builder command;
-  command.Open("replSetReconfig").Add("_id", edited.name);
-  command.Add("version", edited.version + 1).OpenArray("members");
-  for (size_t i = 0; i < edited.hosts.size(); ++i) {
-    command.PushOpen().Add("_id", static_cast<int32_t>(i)).Add("host", edited.hosts[i]).Close();
-  }
-  command.Close().Close();
-  return command;
-}
-
-std::string MembersText(const Hosts& hosts) {
-  return fmt::format("The members are {}.", fmt::join(hosts, ", "));
-}
 
 class Change : public SetOptions {
  public:
-  explicit Change(bool adds) : adds_(adds) {}
+  enum class Verb : uint8_t { kAdd, kSet, kRemove };
+
+  explicit Change(Verb verb) : verb_(verb) {}
 
   void AddTo(CLI::App& command) {
     command.add_option("address", address_, "The member's HOST:PORT")->required();
+    if (verb_ != Verb::kRemove) placement_.AddTo(command);
     SetOptions::AddTo(command);
   }
 
   bool Run() const {
+    if (verb_ == Verb::kSet && placement_.empty()) {
+      throw CLI::ValidationError("give --priority, --votes, --hidden, --visible or --tag");
+    }
     Client client(Uri());
-    Configuration config;
+    std::optional<JoinProgress> progress;
+    if (verb_ != Verb::kRemove) progress.emplace(client, address_);
+    SetConfiguration config;
     bool asked = false;  // After that, finding the change made means that it worked.
     client.Retry([&] {
       const std::string leader = client.Leader();
-      if (asked) RequireNotUndone(ReadConfiguration(client, leader), config.version);
+      if (asked) RequireNotUndone(SetConfiguration::Read(client, leader), config);
       do {
-        config = ReadConfiguration(client, leader);
-        const bool listed = std::erase(config.hosts, address_) > 0;
-        if (adds_) config.hosts.push_back(address_);
-        if (!adds_ && !listed && !asked) {
-          Fail(Code::kNodeNotFound, "{} is not a member. {}", address_, MembersText(config.hosts));
-        }
+        config = SetConfiguration::Read(client, leader);
+        Edit(config, asked);
         asked = true;
       } while (!Request(client, leader, config));
     });
-    return PrintDone(MembersText(config.hosts));
+    if (verb_ == Verb::kAdd && !config.Find(address_)->votes) AwaitService(client);
+    progress.reset();
+    return PrintDone(config.Text());
   }
 
  private:
+  void Edit(SetConfiguration& config, bool asked) const {
+    const std::optional<ConfiguredMember> listed = config.Find(address_);
+    if (!listed && (verb_ == Verb::kSet || (verb_ == Verb::kRemove && !asked))) {
+      Fail(Code::kNodeNotFound, "{} is not a member. {}", address_, config.Text());
+    }
+    if (verb_ == Verb::kRemove) return config.Put(address_, std::nullopt);
+    config.Put(address_, placement_.AppliedTo(listed.value_or(ConfiguredMember{address_})));
+  }
+
+  // The leader does not wait for a member without a vote.
+  void AwaitService(const Client& client) const {
+    constexpr std::chrono::seconds kPatience{30};
+    for (Deadline give_up = Clock::now() + kPatience; Clock::now() < give_up;) {
+      for (const client::Server& server : client.topology()->Current().servers) {
+        if (server.address != address_) continue;
+        if (server.serves()) return;
+        if (server.answers()) give_up = Clock::now() + kPatience;
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    }
+    Fail(Code::kOperationFailed, "{} was added, and does not answer: start or remove it", address_);
+  }
+
   // An attempt whose outcome is unknown may have taken effect, and another command may have undone
   // it since. That takes two versions. To ask again would then undo that later command.
-  void RequireNotUndone(const Configuration& now, int64_t asked_from) const {
-    const bool listed = std::ranges::count(now.hosts, address_) > 0;
-    if (listed == adds_ || now.version < asked_from + 2) return;
+  void RequireNotUndone(const SetConfiguration& now, const SetConfiguration& asked) const {
+    if (now.Find(address_) == asked.Find(address_) || now.version < asked.version + 2) return;
     Fail(Code::kOperationFailed,
-         "the change is not in effect, and a later request may have replaced it. {}",
-         MembersText(now.hosts));
+         "the change is not in effect, and a later request may have replaced it. {}", now.Text());
   }
 
   // False if it failed for a configuration that has changed since it was read.
-  bool Request(Client& client, const std::string& leader, const Configuration& edited) const {
+  bool Request(Client& client, const std::string& leader, const SetConfiguration& edited) const {
     try {
-      client.RunOn(leader, "admin", ReconfigCommand(edited).Finish());
+      client.RunOn(leader, "admin", edited.ReconfigCommand().Finish());
       return true;
     } catch (const Error& error) {
       if (error.code() == Code::kExceededTimeLimit) {
@@ -113,31 +141,32 @@ class Change : public SetOptions {
 
   // As when the leader has given up on what an earlier `member add` left behind.
   bool LostAnotherMember(Client& client, const std::string& leader,
-                         const Configuration& edited) const {
-    const Hosts now = ReadConfiguration(client, leader).hosts;
-    if (adds_ && std::ranges::count(now, address_) == 0) return false;
-    return std::ranges::any_of(edited.hosts, [&](const std::string& host) {
-      return host != address_ && std::ranges::count(now, host) == 0;
+                         const SetConfiguration& edited) const {
+    const SetConfiguration now = SetConfiguration::Read(client, leader);
+    if (verb_ != Verb::kRemove && !now.Find(address_)) return false;
+    return std::ranges::any_of(edited.members, [&](const ConfiguredMember& member) {
+      return member.host != address_ && !now.Find(member.host);
     });
   }
 
   // The configuration that a member shows can trail the one that it acts on by a moment.
   static bool VersionMoves(Client& client, const std::string& leader, int64_t version) {
     const auto until = Clock::now() + std::chrono::seconds(1);
-    while (ReadConfiguration(client, leader).version == version) {
+    while (SetConfiguration::Read(client, leader).version == version) {
       if (Clock::now() > until) return false;
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
     }
     return true;
   }
 
-  bool adds_;
+  Verb verb_;
   std::string address_;
+  PlacementOptions placement_;
 };
 
 struct StepDown : SetOptions {
   void AddTo(CLI::App& command) {
-    command.add_option("--to", target, "The next leader; by default the member furthest on");
+    command.add_option("--to", target, "The next leader; by default the fittest member");
     SetOptions::AddTo(command);
   }
 
@@ -145,7 +174,7 @@ struct StepDown : SetOptions {
     Client client(Uri());
     const std::string old = client.Leader();
     if (old == target) return PrintDone(old + " leads already.");
-    constexpr int32_t kSeconds = 60;  // The argument that MongoDB requires.
+    constexpr int32_t kSeconds = 60;  // Before a higher priority brings the lead back.
     bson::Builder command = Command("replSetStepDown", kSeconds);
     if (!target.empty()) command.Add("target", target);
     client.RunOn(old, "admin", command.Finish());  // Once: a repeat would depose the successor.
@@ -188,8 +217,9 @@ struct Force : SetOptions {
       Fail(Code::kNodeNotFound, "{} is not a member that answers ({})", survivor, view.Describe());
     }
     auto [sponsor, config] = FirstToAnswer(client);
-    config.hosts = survivors;
-    bson::Builder command = ReconfigCommand(config);
+    config.members.clear();
+    for (const std::string& survivor : survivors) config.members.push_back({survivor});
+    bson::Builder command = config.ReconfigCommand();
     // While it replays a configuration from before it joined, the sponsor names no set.
     client::Uri own = Uri();
     own.hosts = {sponsor};
@@ -198,15 +228,15 @@ struct Force : SetOptions {
     Client direct(own);
     key.Run(direct, sponsor, command.Add("force", true).Finish());
     client.Leader();
-    return PrintDone(MembersText(survivors) +
+    return PrintDone(config.Text() +
                      " Any acknowledged write that only the other members held is lost.");
   }
 
   // A survivor with an empty or an old disk may not know the login.
-  std::pair<std::string, Configuration> FirstToAnswer(Client& client) const {
+  std::pair<std::string, SetConfiguration> FirstToAnswer(Client& client) const {
     for (size_t i = 0;; ++i) {
       try {
-        return {survivors[i], ReadConfiguration(client, survivors[i])};
+        return {survivors[i], SetConfiguration::Read(client, survivors[i])};
       } catch (const Error& error) {
         const bool refused = error.code() == Code::kNotPrimaryOrSecondary ||
                              error.code() == Code::kAuthenticationFailed;
@@ -224,8 +254,11 @@ struct Force : SetOptions {
 
 void AddMember(CLI::App& app) {
   CLI::App& member = AddSubcommand(app, "member", "Change a set's members or its leader");
-  Add(member, "add", "Add a running member, and wait until it votes", Change(true));
-  Add(member, "remove", "Remove a member", Change(false));
+  Add(member, "add", "Add a running member, and wait until it has joined",
+      Change(Change::Verb::kAdd));
+  Add(member, "set", "Change a member's priority, vote, visibility or tags",
+      Change(Change::Verb::kSet));
+  Add(member, "remove", "Remove a member", Change(Change::Verb::kRemove));
   Add<StepDown>(member, "step-down", "Hand leadership to another member");
   Add<Force>(member, "force", "After a majority is lost for good, make the survivors the set");
 }

@@ -1,9 +1,11 @@
-// A small child process that makes a killed member end promptly.
+// A small child process that makes a killed member's connections close promptly. That is how the
+// other members and the drivers learn of its end.
 //
-// A process's sockets close only when its last thread has run to its end, and on busy cores a
-// thread in the idle class can wait seconds for that. Meanwhile nobody learns that the member is
-// dead. So when the member's main thread ends, the sentinel moves the others to the usual class.
-// It holds no file, socket or lock, and the member works without it.
+// The kernel closes a process's sockets only once its last thread has run to its end, and its
+// memory has been freed. On busy cores a thread in the idle class can wait seconds for the first,
+// and a large cache takes as long for the second. So the sentinel moves the threads to the usual
+// class, and shares the memory until the sockets are closed. It holds no file, socket or lock, and
+// the member works without it.
 #pragma once
 
 #include <sys/types.h>
@@ -19,7 +21,7 @@ class Sentinel {
   Sentinel& operator=(const Sentinel&) = delete;
 
  private:
-  pid_t child_;
+  pid_t child_ = -1;
 };
 
 }  // namespace underway::cli

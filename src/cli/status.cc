@@ -75,6 +75,9 @@ bson::Document Ask(Client& client, SetStatus& status, SetStatus::Member& member)
     const size_t details = std::min(member.note.find("; cannot talk"), member.note.size());
     member.note = "cut off from the leader" + member.note.substr(details);
   }
+  if (const std::string progress = CatchUpText(reply); !progress.empty()) {
+    member.note += member.note.empty() ? progress : " (" + progress + ")";
+  }
   if (member.server.address == status.leader) NoteLag(status, reply);
   return reply;
 }

@@ -126,6 +126,16 @@ std::string Duration(double seconds) {
   return fmt::format("{}h{:02}m", whole / 3600, whole / 60 % 60);
 }
 
+std::string CatchUpText(bson::View status) {
+  const auto progress = bson::Optional(status, "catchUp", bson::ToDocument);
+  if (!progress) return "";
+  const bool timed = !(*progress)["secondsLeft"].missing();
+  return fmt::format(
+      "{}, {:.0f}%, {}", bson::ToString(bson::Field(*progress, "phase")),
+      client::NumberIn(*progress, "percent"),
+      timed ? Duration(client::NumberIn(*progress, "secondsLeft")) + " left" : "no headway yet");
+}
+
 Row JobRow(const client::MemberJobs& member, int64_t id) {
   Row row = {member.server.address, std::string(RoleName(member.server.role))};
   const bson::View job = member.Find(id);

@@ -33,6 +33,9 @@ std::string Duration(double seconds);
 // One member's part in a job: phase, bar, time left, backlog, checkpoint age, and what holds it up.
 Row JobRow(const client::MemberJobs& member, int64_t id);
 
+// "copying, 42%, 3m05s left", from a member's replSetGetStatus. Empty unless it is catching up.
+std::string CatchUpText(bson::View status);
+
 // Lines of progress. A terminal redraws them in place. A file or pipe gets a line again only when
 // its phase changes, or after half a minute. Thread-safe.
 class ProgressDisplay {

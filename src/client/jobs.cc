@@ -271,9 +271,10 @@ void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs
         std::clamp<Clock::duration>((Clock::now() - began) / 4, kFirstPollInterval, kPollInterval));
   };
   for (Deadline give_up = began + patience;; pause()) {
-    const SetJobs members = ListJobs(client, true);
+    SetJobs members = ListJobs(client, true);
     show(members);
     ThrowIfAborted(members, id);
+    std::erase_if(members, [](const MemberJobs& member) { return !member.server.votes; });
     for (const MemberJobs& member : members) {
       const bson::View job = member.Find(id);
       if (!job.empty() && !IsTruthy(last_seen["committed"])) last_seen = bson::Document(job);

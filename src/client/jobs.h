@@ -58,7 +58,7 @@ std::optional<int64_t> StartMigration(Client& client, const Namespace& ns, int f
 // "pause", "resume", "abort", or "limit" with a rate.
 void ControlJob(Client& client, int64_t id, std::string_view action, int64_t docs_per_second = 0);
 
-// Returns once a majority of the members, and all that are reachable, have finished the job.
+// Returns once a majority of the voters, and all that are reachable, have finished the job.
 // Throws if it aborts, and Code::kHostUnreachable if a majority stays out of reach, or
 // none of them knows of a leader.
 // `show` is called on this thread, several times a second and with the last state.

@@ -1,6 +1,7 @@
 #include "client/topology.h"
 
 #include <fmt/format.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <map>
@@ -26,10 +27,20 @@ bool AnyAnswers(const TopologyView& view) {
 
 std::vector<std::string> HostsIn(bson::View hello) {
   std::vector<std::string> hosts = StringsIn(hello, "hosts");
-  for (const char* field : {"passives", "displaced"}) {
+  for (const char* field : {"passives", "displaced", "unlisted"}) {
     for (std::string& host : StringsIn(hello, field)) hosts.push_back(std::move(host));
   }
   return hosts;
+}
+
+// Given the version of its last answer, the server answers as soon as it has news.
+bson::Document Hello(const std::optional<bson::Document>& version) {
+  bson::Builder hello;
+  hello.Add("hello", 1);
+  if (version) {
+    hello.Add("topologyVersion", version->view()).Add("maxAwaitTimeMS", kPollInterval.count());
+  }
+  return hello.Add("$db", "admin").Finish();
 }
 
 Role RoleIn(bson::View hello) {
@@ -94,8 +105,9 @@ void Topology::Stop() {
   {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
+    for (const auto& [index, fd] : awaiting_) shutdown(fd, SHUT_RD);
   }
-  stop_requested_.notify_all();
+  changed_.notify_all();
   for (std::thread& monitor : monitors_) monitor.join();
 }
 
@@ -119,7 +131,7 @@ void Topology::Watch(const std::string& address) {
 }
 
 void Topology::Monitor(size_t index, const std::string& address) {
-  const auto question = bson::Builder().Add("hello", 1).Add("$db", "admin").Finish();
+  std::optional<bson::Document> version;  // Of the last answer, if the next is to wait for news.
   const auto unless_stopping = [this] {
     const std::lock_guard lock(mutex_);
     if (stopping_) Fail(Code::kInterrupted, "stopped");
@@ -130,20 +142,30 @@ void Topology::Monitor(size_t index, const std::string& address) {
     try {
       if (!connection) connection = dialer_.DialAnonymously(address);
       const Deadline asked = Clock::now();
-      const bson::View hello =
-          connection->Exchange(question, asked + uri().connect_timeout, unless_stopping);
+      const bson::View hello = connection->Exchange(
+          Hello(version), asked + kPollInterval + uri().connect_timeout, unless_stopping);
       ThrowIfFailed(hello);
+      version = std::optional<bson::Document>(Optional(hello, "topologyVersion", bson::ToDocument));
       lock.lock();
       view_.servers[index].asked = asked;
       Learn(index, hello);
     } catch (const Error& error) {
-      connection.reset();
       if (!lock) lock.lock();
+      connection.reset();
+      version.reset();
       view_.servers[index] = {address, Role::kUnreachable, error.what()};
     }
+    awaiting_.erase(index);
     Elect();
     changed_.notify_all();
-    if (stop_requested_.wait_for(lock, kPollInterval, [this] { return stopping_; })) return;
+    const auto news_is_urgent = [&] { return version && view_.leader.value_or(index) == index; };
+    changed_.wait_for(lock, kPollInterval, [&] { return stopping_ || news_is_urgent(); });
+    if (stopping_) return;
+    if (news_is_urgent()) {
+      awaiting_[index] = connection->fd();
+    } else {
+      version.reset();
+    }
   }
 }
 
@@ -183,7 +205,10 @@ void Topology::Learn(size_t index, bson::View hello) {
   }
   Elect();
   if (!server.set_hash.empty() && server.set_hash != set_hash_) return;
-  if (view_.leader == index) roster_ = hosts;
+  if (view_.leader == index) {
+    roster_ = hosts;
+    non_voting_ = StringsIn(hello, "nonVoting");
+  }
   named_.insert(hosts.begin(), hosts.end());
   for (const std::string& host : hosts) Watch(host);
 }
@@ -234,6 +259,7 @@ void Topology::Elect() {
     }
   }
   for (size_t i = 0; i < servers.size(); ++i) {
+    servers[i].votes = std::ranges::count(non_voting_, servers[i].address) == 0;
     if (i == view_.leader) continue;
     if (servers[i].role == Role::kLeader) servers[i].role = Role::kRecovering;
     if (IsOutsider(servers[i])) {

@@ -1,10 +1,11 @@
-// Discovers a set's members and follows their roles, with one polling thread each. Thread-safe.
+// Discovers a set's members and follows their roles, with one thread each. Thread-safe.
 //
 // Invariant: of two members that claim to lead, the one with the later election is the leader.
 // Only members of one set count: the URI's, or else that of the hosts that it names.
 #pragma once
 
 #include <condition_variable>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -42,6 +43,7 @@ struct Server {
   bool knows_leader = false;  // It leads or follows, though the leader may be out of this reach.
   uint64_t applied_time = 0;  // Its cluster time, no earlier than `asked`.
   Deadline asked;
+  bool votes = true;  // Unless the latest leader has said otherwise.
 };
 
 struct TopologyView {
@@ -83,10 +85,11 @@ class Topology {
   const Dialer dialer_;
   mutable std::mutex mutex_;
   mutable std::condition_variable changed_;
-  std::condition_variable stop_requested_;
+  std::map<size_t, int> awaiting_;  // The sockets on which monitors wait for news, by server.
   TopologyView view_;
   std::vector<std::string> roster_;  // The members, by the latest leader's word. Empty until then.
-  std::set<std::string> named_;      // All that any member has listed.
+  std::vector<std::string> non_voting_;  // Likewise.
+  std::set<std::string> named_;          // All that any member has listed.
   std::string set_name_ = uri().set_name;
   std::set<std::string> seeds_sets_;
   std::string set_hash_;  // What most of the URI's hosts said last, or that set's successor.

@@ -19,7 +19,7 @@ namespace {
 // A follower that lacks the client's time this long asks the leader whether that time exists.
 constexpr auto kFollowerWait = std::chrono::seconds(1);
 constexpr std::chrono::seconds kElectionWait{10};
-constexpr std::chrono::milliseconds kElectionPoll{50};
+constexpr std::chrono::milliseconds kElectionPoll{5};
 // A driver closes a connection before it retries what that carried, but the news may come later.
 constexpr std::chrono::seconds kCloseWait{1};
 constexpr std::chrono::milliseconds kClosePoll{10};
@@ -80,10 +80,10 @@ void ReadAsLeader(Call& call, uint64_t wanted_time) {
 bool MustAskLeader(Call& call) {
   const Request& request = call.request();
   const bool names_snapshot = request.at_cluster_time != 0 || request.at_position != 0;
-  if (!call.client().driver.hides_cluster_time || names_snapshot) return false;
-  if (call.service().topology().Current()->advertised() && !request.available) return true;
+  if (!call.client().driver.hides_cluster_time || names_snapshot || request.available) return false;
+  // An explicit session says all that it has seen.
+  if (call.service().topology().Current()->advertised()) return request.after_cluster_time == 0;
   if (!call.member().replica().status().leader.empty()) return true;
-  if (request.available) return false;
   Fail(Code::kNotPrimaryOrSecondary,
        "this member has no leader, and its data may be old. To read that data, add "
        "directConnection=true&readConcernLevel=available to the URI");
@@ -149,15 +149,16 @@ void AdmitRead(Call& call) {
   ReadAsLeader(call, request.after_cluster_time);
 }
 
-// PyMongo gives no txnNumber to a write that was waiting for a connection when it heard of a new
-// leader. It sends such a write again only if it is told that nothing has run. Closing the
-// connection instead would fail its waiting bulk writes at check-out, and it then skips parts of
-// them. Call it only to refuse a request of which nothing has run.
+// An updateMany has no txnNumber, and PyMongo gives none to a write that was waiting for a
+// connection when it heard of a new leader. A driver sends such a write again only if it is told
+// that nothing has run. Closing the connection instead would fail PyMongo's waiting bulk writes at
+// check-out, and it then skips parts of them. Call it only to refuse a request of which nothing has
+// run.
 void AskToResendIfUnnumbered(Call& call) {
   const Request& request = call.request();
   Driver& driver = call.client().driver;
-  if (driver.pymongo == Driver::PyMongo::kPooled && !request.txn_number &&
-      !request.session.empty() && request.command->kind == Kind::kWrite) {
+  if ((driver.pymongo == Driver::PyMongo::kPooled || driver.asks_for_backpressure) &&
+      !request.txn_number && !request.session.empty() && request.command->kind == Kind::kWrite) {
     if (call.service().topology().JustDeposed(driver.informed)) call.AskToResend();
     driver.informed = Clock::now();
   }
@@ -171,6 +172,18 @@ void CheckWriteConcern(Call& call) {
        call.member().writer().transactions().AwaitsCommit(TransactionOf(call)))) {
     Fail(Code::kUnsatisfiableWriteConcern, "the set has fewer than {} members", wanted);
   }
+}
+
+// Keeps a handover from cutting short a write that the driver would not retry. False if that is too
+// late, so that the write must wait unrun.
+bool HoldsOffHandover(Call& call) {
+  replica::HandoverNotice& notice = call.member().replica().handover_notice();
+  if (call.client().driver.needs_long_notice) notice.NoteOldDriver(call.started());
+  if (call.request().txn_number) return true;
+  replica::HandoverNotice::Hold hold = notice.Prolong(call.started());
+  if (!hold) return false;
+  call.Keep(std::move(hold));
+  return true;
 }
 
 // The leader evaluates a write after all earlier ones, or at its transaction's snapshot, so it need
@@ -188,7 +201,7 @@ void AdmitWrite(Call& call) {
       call.request().command->name == "findAndModify") {
     throw wire::NoRoomError();
   }
-  call.service().topology().NoteWrite();
+  if (!HoldsOffHandover(call)) return call.WakeAt(Clock::now() + kElectionPoll, AdmitWrite);
   CheckWriteConcern(call);
   call.Execute();
 }

@@ -379,6 +379,7 @@ Error Call::ForDrivers(const Error& error) const {
 void Call::Finish(std::optional<Error> error) {
   EndWait();
   AuditOutcome(*this, error);
+  hold_.reset();
   if (error) error = ForDrivers(*error);
   if (service_.lingers() && request_.command != nullptr && request_.command->kind == Kind::kWrite &&
       client_.driver.resends()) {

@@ -22,6 +22,7 @@
 #include "bson/builder.h"
 #include "command/request.h"
 #include "command/rights.h"
+#include "replica/handover_notice.h"
 #include "runtime/event_loop.h"
 #include "wire/message.h"
 #include "wire/skimmer.h"
@@ -136,6 +137,8 @@ class Call : public std::enable_shared_from_this<Call> {
 
   // A refusal gets the labels of overload, with which drivers send any command again, twice.
   void AskToResend() { asks_to_resend_ = true; }
+  // Keeps it until the reply.
+  void Keep(replica::HandoverNotice::Hold hold) { hold_ = std::move(hold); }
 
   // The reply has the driver send this write again.
   void ExpectRetry() { write_is_retried_ = true; }
@@ -190,6 +193,7 @@ class Call : public std::enable_shared_from_this<Call> {
   std::shared_ptr<const store::Snapshot> snapshot_;
   Position position_ = 0;
   bson::Builder reply_;
+  replica::HandoverNotice::Hold hold_;
 
   uint64_t wait_ = 0;  // Counts the waits that have ended, so that a late result is recognized.
   std::optional<ListedCalls::iterator> listing_;

@@ -20,7 +20,9 @@ Driver Driver::FromHandshake(bson::View hello) {
   Driver driver{.hides_cluster_time = name.starts_with("nodejs"),
                 .asynchronous = name.starts_with("nodejs") || name.find("|async") != name.npos ||
                                 name.find("|Motor") != name.npos,
-                .backs_off = name.empty() || !hello["backpressure"].missing()};
+                .asks_for_backpressure = !hello["backpressure"].missing()};
+  driver.backs_off = name.empty() || driver.asks_for_backpressure;
+  driver.needs_long_notice = !driver.backs_off && name != "underway";
   driver.announces_login =
       !hello["saslSupportedMechs"].missing() || !hello["speculativeAuthenticate"].missing();
   if (name.starts_with("PyMongo")) {

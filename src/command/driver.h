@@ -20,6 +20,10 @@ struct Driver {
 
   // Older drivers, such as the database tools', retry a refusal for overload once, with no pause.
   bool backs_off = true;
+  bool asks_for_backpressure = false;  // It has said so.
+  // Older drivers cannot be asked to send a write again that met a handover. Underway's own client
+  // needs no asking.
+  bool needs_long_notice = false;
 
   // PyMongo decides once, at the handshake, whether a pooled connection has sessions. It has none
   // if the member was neither primary nor secondary: transactions fail on it, and a retried write

@@ -23,6 +23,7 @@ catalog::Format ParseFormat(Call& call, const bson::Element& version,
   catalog::CheckFormat(format);
   CheckText(cluster);
   for (const replica::MemberStatus& member : call.member().replica().status().members) {
+    if (member.learner && !member.heard) continue;  // It holds up no job by being away.
     if (std::max(member.newest_format, kKnownToEveryRelease) < format.version) {
       Fail(Code::kUnsupportedFormat, "member {} has not reported that its binary knows format {}",
            member.id, format.version);

@@ -1,15 +1,13 @@
 // The set's status and membership.
 #include <algorithm>
 
-#include "bson/compare.h"
-#include "bson/json.h"
 #include "command/key_proof.h"
+#include "command/member_documents.h"
 #include "command/service.h"
 #include "command/sources.h"
 #include "job/engine.h"
 #include "member/member.h"
 #include "store/store.h"
-#include "tls/address.h"
 
 namespace underway::command {
 namespace {
@@ -33,14 +31,6 @@ int32_t StateNumber(State state) {
       return 10;
   }
   UNREACHABLE();
-}
-
-// Every member is an equal voter. A configuration may repeat these values, and give no others.
-bson::View MemberDefaults() {
-  static const bson::Document defaults = bson::FromJson(
-      R"({"arbiterOnly": false, "buildIndexes": true, "hidden": false, "priority": 1, "tags": {},
-          "secondaryDelaySecs": 0, "votes": 1})");
-  return defaults;
 }
 
 void AddMember(Call& call, const replica::Status& status, const replica::MemberStatus& member) {
@@ -68,6 +58,13 @@ void GetStatus(Call& call) {
       .Add("applied", status.applied.number());
   reply.Add("healthy", status.healthy);
   if (!status.note.empty()) reply.Add("note", status.note);
+  if (const auto& progress = status.catch_up) {
+    const bool copying = progress->phase == replica::CatchUpProgress::Phase::kCopying;
+    reply.Open("catchUp").Add("phase", copying ? "copying" : "applying");
+    reply.Add("percent", progress->percent);
+    if (progress->seconds_left) reply.Add("secondsLeft", *progress->seconds_left);
+    reply.Close();
+  }
   reply.OpenArray("waitingFor");
   for (const MemberId& member : status.waiting_for) reply.Push(member);
   reply.Close().OpenArray("members");
@@ -81,18 +78,15 @@ void GetStatus(Call& call) {
 
 void GetConfig(Call& call) { call.reply().Add("config", SetConfiguration(call).view()); }
 
-MemberId ParseMember(bson::View member) {
-  for (const bson::Element& field : member) {
-    const bson::Value only = MemberDefaults()[field.name];
-    if (field.name == "_id" || field.name == "host") continue;
-    if (only.missing() || bson::Compare(field.value, only) != 0) {
-      Unsupported(fmt::format("a member with {}: {}", field.name, bson::ToJson(field.value)));
-    }
-  }
-  const std::string_view host = ToString(Field(member, "host"));
-  CheckText(Field(member, "host"));
-  tls::SplitAddress(host);
-  return MemberId(host);
+// A force changes no tags and no priority above 0, so the request may only repeat or omit them.
+void CheckForcedAsAsked(const replica::Status& status, const raft::ConfigMember& asked) {
+  const auto known = std::ranges::find(status.members, asked.id, &replica::MemberStatus::id);
+  const bool repeats = known != status.members.end() && known->placement == asked.placement;
+  if (asked.placement.priority > 0 && (repeats || asked.placement == raft::Placement())) return;
+  Fail(Code::kInvalidReplicaSetConfig,
+       "a force makes every member a voter that can lead: give only the host of {}, and change its "
+       "priority, votes or tags afterwards",
+       asked.id);
 }
 
 // Members report a change of the catalog as soon as they have applied it.
@@ -128,18 +122,19 @@ void Reconfig(Call& call) {
   if (ToString(config["_id"]) != status.set_name) {
     Fail(Code::kInvalidReplicaSetConfig, "this set is named '{}'", status.set_name);
   }
-  std::vector<MemberId> members;
+  raft::Config wanted;
   for (const bson::Element& member : ToArray(config["members"])) {
-    members.push_back(ParseMember(ToDocument(member)));
+    wanted.members.push_back(ParseMember(ToDocument(member)));
   }
   const auto nothing = [](Call& /*call*/) {};
   if (call.arguments().Flag("force")) {
     RequireKeyProof(call);
-    return replica.Force(std::move(members), call.AwaitSuccess(nothing));
+    for (const raft::ConfigMember& member : wanted.members) CheckForcedAsAsked(status, member);
+    return replica.Force(wanted.Ids(), call.AwaitSuccess(nothing));
   }
   if (replica.WritableTerm() == 0) throw NotPrimaryError();
   const uint64_t version = std::max<int64_t>(0, ToInteger(config["version"]));
-  if (LeavesTooFewEnforcers(call, members)) {
+  if (LeavesTooFewEnforcers(call, wanted.Voters())) {
     if (Clock::now() < call.started() + kEnforcersPatience) {
       return call.WakeAt(Clock::now() + kEnforcersPoll, Reconfig);
     }
@@ -147,27 +142,24 @@ void Reconfig(Call& call) {
          "that would leave a unique index on no majority, and one crash could then stop inserts: "
          "wait until the other members have built it");
   }
-  replica.ChangeMembership(std::move(members), call.AwaitSuccess(nothing), version);
+  replica.ChangeMembership(std::move(wanted.members), call.AwaitSuccess(nothing), version);
 }
 
-void HandOver(Call& call, const std::shared_ptr<const Topology::HandoverNotice>& notice,
-              const std::optional<MemberId>& target) {
-  if (const Deadline served = notice->ServedAt(); Clock::now() < served) {
-    return call.WakeAt(served, [notice, target](Call& call) { HandOver(call, notice, target); });
-  }
-  call.member().replica().StepDown(
-      target, call.AwaitSuccess([notice](Call& call) { call.service().topology().Refresh(); }),
-      call.arguments().Flag("force") ? replica::StepDownMode::kForced
-                                     : replica::StepDownMode::kIfReplaced);
-}
-
-// A leader that has handed over stands again only if its successor fails, so the seconds that
-// MongoDB takes for that, and for the catch-up, change nothing.
+// The lead comes back only by priority, or if the successor fails. The seconds delay the first.
 void StepDown(Call& call) {
-  if (call.member().replica().WritableTerm() == 0) throw NotPrimaryError();
+  constexpr int64_t kMostSeconds = 365 * 24 * 3600;
+  replica::Replica& replica = call.member().replica();
+  if (replica.WritableTerm() == 0) throw NotPrimaryError();
   std::optional<MemberId> target;
   if (call.arguments().Has("target")) target = ToString(call.arguments()["target"]);
-  HandOver(call, std::make_shared<Topology::HandoverNotice>(call.service().topology()), target);
+  if (const bson::Element seconds = call.request().body.front(); seconds.value.IsNumber()) {
+    replica.WaivePriority(
+        std::chrono::seconds(std::clamp<int64_t>(ToInteger(seconds), 0, kMostSeconds)));
+  }
+  replica.StepDown(target,
+                   call.AwaitSuccess([](Call& call) { call.service().topology().Refresh(); }),
+                   call.arguments().Flag("force") ? replica::StepDownMode::kForced
+                                                  : replica::StepDownMode::kIfReplaced);
 }
 
 void Initiate(Call& /*call*/) {
@@ -182,11 +174,8 @@ bson::Document SetConfiguration(Call& call) {
   config.Add("_id", status.set_name).Add("version", static_cast<int32_t>(status.config_version));
   config.Add("term", status.term.number()).Add("protocolVersion", int64_t{1}).OpenArray("members");
   for (int32_t i = 0; i < std::ssize(status.members); ++i) {
-    config.PushOpen()
-        .Add("_id", i)
-        .Add("host", status.members[i].id)
-        .AddAll(MemberDefaults())
-        .Close();
+    AddMemberConfiguration(config.PushOpen().Add("_id", i), status.members[i]);
+    config.Close();
   }
   return config.Close().Open("settings").Close().Finish();
 }

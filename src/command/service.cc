@@ -6,6 +6,7 @@
 #include "base/disk_wait.h"
 #include "base/memory_account.h"
 #include "member/member.h"
+#include "member/repair.h"
 #include "store/store.h"
 #include "watch/streams.h"
 
@@ -60,8 +61,9 @@ Service::~Service() { Stop(); }
 
 void Service::Stop() {
   if (stopping_) return;
-  const Topology::HandoverNotice notice(*topology_);
-  while (Clock::now() < notice.ServedAt()) std::this_thread::sleep_until(notice.ServedAt());
+  // A driver's thread that had chosen this member gets time to send, and to be sent on.
+  constexpr std::chrono::milliseconds kLateRequests{300};
+  if (member::HandOver(member_.replica())) std::this_thread::sleep_for(kLateRequests);
   ForEachCall([this](int32_t /*operation_id*/, Call& call) {
     if (call.request().command->kind == Kind::kWrite && call.client().driver.resends()) {
       lingers_ = true;

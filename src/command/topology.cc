@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coding.h"
+#include "command/member_documents.h"
 
 namespace underway::command {
 namespace {
@@ -11,9 +12,6 @@ namespace {
 constexpr std::chrono::seconds kDeposedFor{2};
 constexpr size_t kTicksKept = 24 * 3600;
 constexpr size_t kClientsKept = 20'000;
-constexpr auto kQuietTime = std::chrono::milliseconds(300);
-// For drivers that do not listen for news, and go on writing until they are refused.
-constexpr auto kLongestNotice = std::chrono::seconds(1);
 
 std::string RoleBytes(const Topology::View& view) {
   bson::Builder role;
@@ -35,6 +33,28 @@ bson::OwnedValue ElectionId(const replica::Status& status) {
   return {bson::Type::kObjectId, std::move(id)};
 }
 
+// Drivers read `hosts` and `passives`. The other lists are for an operator's commands, which must
+// miss no member.
+void AddMemberLists(bson::Builder& reply, const replica::Status& status) {
+  std::map<std::string_view, std::vector<std::string_view>> lists{{"hosts", {}}};
+  for (const replica::MemberStatus& member : status.members) {
+    // A joiner that has not answered as one of this set may lead another, and drivers would follow.
+    if (!member.voter && !member.learner && !member.reachable) continue;
+    if (member.learner) lists["nonVoting"].push_back(member.id);
+    const bool shown = !member.placement.hidden && (member.voter || member.heard);
+    lists[member.stranger                  ? "displaced"
+          : !shown                         ? "unlisted"
+          : member.placement.priority == 0 ? "passives"
+                                           : "hosts"]
+        .push_back(member.id);
+  }
+  for (const auto& [name, members] : lists) {
+    reply.OpenArray(name);
+    for (const std::string_view member : members) reply.Push(member);
+    reply.Close();
+  }
+}
+
 }  // namespace
 
 void Topology::View::AddVersion(bson::Builder& reply) const {
@@ -53,19 +73,13 @@ void Topology::View::AddRole(bson::Builder& reply, std::string_view primary_fiel
   reply.Add("setName", status.set_name);
   if (!status.set_id.empty()) reply.Add("setHash", SetHash(status));
   if (!status.former_set_id.empty()) reply.Add("formerSetHash", FormerSetHash(status));
-  reply.Add("setVersion", static_cast<int32_t>(status.config_version)).OpenArray("hosts");
+  reply.Add("setVersion", static_cast<int32_t>(status.config_version));
+  AddMemberLists(reply, status);
   for (const replica::MemberStatus& member : status.members) {
-    // A joiner that has not answered as one of this set may lead another, and drivers would follow.
-    if ((member.voter && !member.stranger) || member.reachable) reply.Push(member.id);
-  }
-  reply.Close();
-  if (std::ranges::any_of(status.members, &replica::MemberStatus::stranger)) {
-    // Drivers must not look there, but an operator's command must miss these members.
-    reply.OpenArray("displaced");
-    for (const replica::MemberStatus& member : status.members) {
-      if (member.voter && member.stranger) reply.Push(member.id);
-    }
-    reply.Close();
+    if (member.id != status.self) continue;
+    if (member.placement.priority == 0) reply.Add("passive", true);
+    if (member.placement.hidden) reply.Add("hidden", true);
+    if (!member.placement.tags.empty()) AddTags(reply, member.placement);
   }
   reply.Add("me", status.self);
   if (primary) {
@@ -73,25 +87,6 @@ void Topology::View::AddRole(bson::Builder& reply, std::string_view primary_fiel
   } else if (!status.leader.empty() && status.leader != status.self) {
     reply.Add("primary", status.leader);
   }
-}
-
-Topology::HandoverNotice::HandoverNotice(Topology& topology)
-    : topology_(topology),
-      needed_(topology.replica_.WritableTerm() != 0 &&
-              topology.replica_.status().members.size() > 1) {
-  topology_.notices_ += needed_ ? 1 : 0;
-  topology_.Refresh();
-}
-
-Topology::HandoverNotice::~HandoverNotice() {
-  topology_.notices_ -= needed_ ? 1 : 0;
-  topology_.Refresh();
-}
-
-Deadline Topology::HandoverNotice::ServedAt() const {
-  if (!needed_) return began_;
-  return std::min(began_ + kLongestNotice,
-                  std::max(began_, topology_.last_write_.load()) + kQuietTime);
 }
 
 Topology::Topology(replica::Replica& replica)
@@ -123,7 +118,7 @@ std::shared_ptr<const Topology::View> Topology::Refresh() {
   std::unique_lock lock(mutex_);
   View fresh{view_->process_id, view_->counter + 1, replica_.status()};
   if (!withdrawn_) {
-    fresh.primary = notices_ == 0 && !fresh.status.leaving && fresh.status.term != 0 &&
+    fresh.primary = !fresh.status.leaving && fresh.status.term != 0 &&
                     replica_.WritableTerm() == fresh.status.term;
     fresh.secondary = !fresh.primary && fresh.status.healthy;
   }

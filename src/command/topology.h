@@ -34,25 +34,6 @@ class Topology {
     bool secondary = false;
   };
 
-  // While one exists, a leader tells drivers that it is a secondary, and still takes their writes.
-  // It comes before a planned handover: a driver that has already chosen this member may not be
-  // able to retry. PyMongo, for one, cannot if it hears the news just before it sends.
-  class HandoverNotice {
-   public:
-    explicit HandoverNotice(Topology& topology);
-    ~HandoverNotice();
-    HandoverNotice(const HandoverNotice&) = delete;
-    HandoverNotice& operator=(const HandoverNotice&) = delete;
-
-    // When drivers will have turned away, unless more of their writes arrive.
-    Deadline ServedAt() const;
-
-   private:
-    Topology& topology_;
-    const bool needed_;  // Only a leader with a possible successor has news.
-    const Deadline began_ = Clock::now();
-  };
-
   explicit Topology(replica::Replica& replica);
 
   std::shared_ptr<const View> Current() const;
@@ -75,11 +56,6 @@ class Topology {
   // opened, or last refused.
   bool JustDeposed(Clock::time_point informed);
 
-  // A write has arrived, which prolongs a Notice.
-  void NoteWrite() {
-    if (notices_ != 0) last_write_ = Clock::now();
-  }
-
   // Calls `done` once the counter is past `counter`. A connection has one wait at a time.
   void AwaitChange(int64_t connection, int64_t counter, Done done);
   void Forget(int64_t connection);
@@ -93,8 +69,6 @@ class Topology {
  private:
   replica::Replica& replica_;
   std::atomic<bool> withdrawn_ = false;
-  std::atomic<int> notices_ = 0;
-  std::atomic<Deadline> last_write_{};
   mutable std::mutex mutex_;
   bool takes_writes_ = false;
   Clock::time_point deposed_at_;

@@ -25,7 +25,6 @@ void Fields(Report& report, auto&& field) {
   field("verifications", report.verifications);
   field("unready", report.unready);
   field("nextId", report.next_id);
-  field("yields", report.yields);
 }
 
 namespace {
@@ -48,8 +47,7 @@ Report MakeReport(const View& view) {
                 .indexes_digest = view.catalog.indexes_digest,
                 .verifications = view.catalog.Verifications(view.self),
                 .unready = view.unready,
-                .next_id = view.catalog.next_id,
-                .yields = view.yields};
+                .next_id = view.catalog.next_id};
   for (const auto& [id, job] : view.catalog.jobs) {
     if (job.running() && job.kind == catalog::JobKind::kIndex) report.unready.insert(id);
   }
@@ -80,6 +78,12 @@ const Progress& ProgressOf(const Reports& reports, const MemberId& member, catal
   const auto& progress = reports.at(member)->progress;
   const auto found = progress.find(job);
   return found == progress.end() ? kNone : found->second;
+}
+
+bool IsUnique(const View& view, const catalog::Job& build) {
+  return std::ranges::any_of(view.catalog.Find(build.ns)->indexes, [&](const auto& index) {
+    return index.job == build.id && index.spec.unique;
+  });
 }
 
 bool IsMajority(const View& view, const std::set<MemberId>& members) {

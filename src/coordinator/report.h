@@ -45,13 +45,11 @@ struct View {
   bool has_all_committed = true;     // Likewise for every committed index.
   std::set<catalog::JobId> unready;  // The builds with an index that is incomplete here.
   std::set<catalog::JobId> halted;   // Those of them that are paused, failing or short of space.
-  int yields = 0;                    // How often it has lately led and got stuck.
 
   // The rest matters only on a leader whose term's first entry is applied.
   bool leading = false;
   std::set<MemberId> voters;
   std::set<MemberId> reachable;       // Verified voters heard from lately, itself included.
-  std::set<MemberId> replaying;       // Those not known to have applied the term's first entry.
   std::set<catalog::JobId> on_empty;  // Running jobs of empty collections that never migrated.
 };
 
@@ -65,7 +63,6 @@ struct Report {
   uint64_t verifications = 0;        // Of this member, in its catalog.
   std::set<catalog::JobId> unready;  // The builds that are running, or incomplete there.
   uint64_t next_id = 0;              // Of its catalog: it has not heard of later jobs.
-  int yields = 0;
 
   bool HasReady(catalog::JobId build) const { return build < next_id && !unready.contains(build); }
 };
@@ -95,5 +92,6 @@ using Reports = std::map<MemberId, const Report*>;
 const Progress& ProgressOf(const Reports& reports, const MemberId& member, catalog::JobId job);
 
 bool IsMajority(const View& view, const std::set<MemberId>& members);
+bool IsUnique(const View& view, const catalog::Job& build);
 
 }  // namespace underway::coordinator

@@ -53,7 +53,6 @@ struct Inbox {
   std::set<MemberId> recovering;  // Seen so since their latest, which may be of another disk.
   int changes_in_flight = 0;
   Deadline quiet_until;  // After a refused change, so that the same is not asked in a tight loop.
-  bool handing_over = false;
 };
 
 }  // namespace
@@ -292,7 +291,8 @@ class Engine::Parts {
 
   void Turn(bool may_decide) {
     // In this order: a leader's snapshot must hold its term's first entry.
-    const bool leading = replica_.WritableTerm() != 0;
+    const Term term = replica_.WritableTerm();
+    const bool leading = term != 0;
     const replica::Status status = replica_.status();
     // The log that came with a copy keeps the memtables full, and a checkpoint would wait for them.
     const bool copying = status.state == replica::State::kCopying ||
@@ -300,19 +300,12 @@ class Engine::Parts {
     if (copying_.exchange(copying) != copying) runner_.Wake();
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     coordinator::View view{.catalog = snapshot->catalog(), .self = self_, .leading = leading};
-    view.yields = static_cast<int>(status.yields);
-    if (status.state == replica::State::kPrimary && status.term != led_from_.term) {
-      led_from_ = {status.term, status.applied};
-    }
     for (const replica::MemberStatus& member : status.members) {
       if (!member.voter) continue;
       view.voters.insert(member.id);
       const bool verified =
           member.state == replica::State::kPrimary || member.state == replica::State::kSecondary;
       if (member.reachable && verified) view.reachable.insert(member.id);
-      if (status.term != led_from_.term || member.applied < led_from_.position) {
-        view.replaying.insert(member.id);
-      }
     }
     AddProgress(*snapshot, view);
 
@@ -327,19 +320,11 @@ class Engine::Parts {
       const std::lock_guard lock(inbox_->mutex);
       inbox_->latest[self_] = std::move(own);
     }
-    replica_.ReportLate(leading ? LateMembers(view) : std::set<MemberId>());
     if (!may_decide) return;
-    Carry(coordinator_.Decide(view, NowMillis()));
+    coordinator::Decisions decisions = coordinator_.Decide(view, NowMillis());
+    if (leading) replica_.ReportIndexes(term, std::move(decisions.ratings));
+    Carry(std::move(decisions.changes));
     LogVerdictProgress(*snapshot, verdicts);
-  }
-
-  std::set<MemberId> LateMembers(const coordinator::View& view) const {
-    const std::lock_guard lock(inbox_->mutex);
-    std::set<MemberId> late;
-    for (const auto& [member, report] : inbox_->latest) {
-      if (coordinator::IsLate(view, report)) late.insert(member);
-    }
-    return late;
   }
 
   void LogVerdictProgress(const store::Snapshot& snapshot,
@@ -347,7 +332,7 @@ class Engine::Parts {
     if (Clock::now() < verdicts_logged_at_ + kVerdictLogInterval) return;
     verdicts_logged_at_ = Clock::now();
     for (const catalog::JobId job : jobs) {
-      if (auto change = UnloggedVerdictProgress(snapshot, job)) Carry({{std::move(*change)}});
+      if (auto change = UnloggedVerdictProgress(snapshot, job)) Carry({std::move(*change)});
     }
   }
 
@@ -391,7 +376,8 @@ class Engine::Parts {
         view.unready.insert(index.job);
         if (const catalog::Job* job = view.catalog.FindJob(index.job); job && job->paused) {
           view.halted.insert(index.job);
-        } else if (runner_.State(index.job).note.empty()) {
+        } else if (const LocalState own = runner_.State(index.job);
+                   own.note.empty() && !own.reading.stands_still) {
           advancing = true;
         } else {
           waiting.insert(index.job);
@@ -411,8 +397,8 @@ class Engine::Parts {
     reported_at_ = Clock::now();
   }
 
-  void Carry(coordinator::Decisions decisions) {
-    for (catalog::Change& change : decisions.changes) {
+  void Carry(std::vector<catalog::Change> changes) {
+    for (catalog::Change& change : changes) {
       inbox_->Post([&] { ++inbox_->changes_in_flight; });
       writer_.Change(std::move(change), [inbox = inbox_](const write::ChangeOutcome& outcome) {
         inbox->Post([&] {
@@ -423,24 +409,6 @@ class Engine::Parts {
         });
       });
     }
-    if (decisions.hand_over_to) HandOver(*decisions.hand_over_to);
-  }
-
-  void HandOver(const MemberId& successor) {
-    {
-      const std::lock_guard lock(inbox_->mutex);
-      if (std::exchange(inbox_->handing_over, true)) return;
-    }
-    LogInfo("handing leadership to {}, which has the indexes that this member lacks", successor);
-    replica_.StepDown(
-        successor,
-        [inbox = inbox_](const std::optional<Error>&) {
-          inbox->Post([&] {
-            inbox->handing_over = false;
-            inbox->quiet_until = Clock::now() + kAfterRefusal;
-          });
-        },
-        replica::StepDownMode::kWithNotice);
   }
 
   store::Store& store_;
@@ -458,11 +426,6 @@ class Engine::Parts {
 
   // The driver thread's.
   coordinator::Coordinator coordinator_;
-  // What this member had applied when it first saw itself lead in its latest term.
-  struct {
-    Term term = 0;
-    Position position = 0;
-  } led_from_;
   std::tuple<Term, MemberId, std::string> reported_;
   Clock::time_point reported_at_;
   Clock::time_point verdicts_logged_at_;

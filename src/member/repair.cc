@@ -21,15 +21,17 @@ bool IsAlone(const replica::Status& status) {
   return status.members.size() == 1 && status.members.front().id == status.self;
 }
 
-void HandOver(replica::Replica& replica) {
-  const replica::Status status = replica.status();
-  if (status.leader != status.self) return;
-  const auto ended = std::make_shared<std::promise<void>>();
-  replica.StepDown(std::nullopt, [ended](const std::optional<Error>&) { ended->set_value(); });
-  ended->get_future().wait();
-}
-
 }  // namespace
+
+bool HandOver(replica::Replica& replica) {
+  const replica::Status status = replica.status();
+  if (status.leader != status.self) return false;
+  const auto ended = std::make_shared<std::promise<bool>>();
+  std::future<bool> replaced = ended->get_future();
+  replica.StepDown(std::nullopt,
+                   [ended](const std::optional<Error>& error) { ended->set_value(!error); });
+  return replaced.get();
+}
 
 bool CanSpareSelf(const replica::Status& status) {
   size_t voters = 0;

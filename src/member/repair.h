@@ -17,6 +17,9 @@ namespace underway::member {
 
 bool CanSpareSelf(const replica::Status& status);
 
+// Blocks. True if this member led, and another has taken over.
+bool HandOver(replica::Replica& replica);
+
 class Repair {
  public:
   explicit Repair(Options options) : options_(std::move(options)) {}

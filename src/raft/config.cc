@@ -18,6 +18,17 @@ bool Config::IsVoter(std::string_view id) const {
   return member != nullptr && member->voting == VotingRole::kVoter;
 }
 
+double Config::PriorityOf(std::string_view id) const {
+  const ConfigMember* member = Find(id);
+  return member != nullptr ? member->placement.priority : Placement().priority;
+}
+
+std::vector<MemberId> Config::Ids() const {
+  std::vector<MemberId> ids(members.size());
+  std::ranges::transform(members, ids.begin(), &ConfigMember::id);
+  return ids;
+}
+
 std::vector<MemberId> Config::Voters() const {
   std::vector<MemberId> voters;
   for (const ConfigMember& member : members) {

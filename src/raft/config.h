@@ -1,6 +1,7 @@
 // Who belongs to a set. A member acts on the newest configuration in its log, committed or not.
 #pragma once
 
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,10 +26,20 @@ enum class VotingRole : uint8_t {
   kJoining = 2,  // A learner that the leader makes a voter once it is verified and caught up.
 };
 
+// Where a member is, and what it is for. Any but the default needs set version 7.
+struct Placement {
+  double priority = 1;  // The greatest leads, other things being equal. With 0, it never serves so.
+  bool hidden = false;  // From drivers.
+  std::map<std::string, std::string> tags;
+
+  bool operator==(const Placement&) const = default;
+};
+
 struct ConfigMember {
   MemberId id;
   VotingRole voting = VotingRole::kVoter;
   std::vector<MemberId> seeds;  // Its `--members`, as last known when this was logged.
+  Placement placement;
 
   bool operator==(const ConfigMember&) const = default;
 };
@@ -53,6 +64,8 @@ struct Config {
   bool founded() const { return set_id != 0; }
   const ConfigMember* Find(std::string_view id) const;
   bool IsVoter(std::string_view id) const;
+  double PriorityOf(std::string_view id) const;  // The default, if it is no member.
+  std::vector<MemberId> Ids() const;
   std::vector<MemberId> Voters() const;
   std::vector<MemberId> EventualVoters() const;  // With the joiners.
 
@@ -67,9 +80,11 @@ struct MembershipChange {
     kAddVoter,    // Adds a new member or a learner as kJoining.
     kAddLearner,  // Adds a new member, or demotes a voter.
     kRemove,
+    kPlace,  // Changes only placements.
   };
   Kind kind = Kind::kAddVoter;
   MemberId member;
+  std::map<MemberId, Placement> placements;  // Of any members, in the same step.
 };
 
 }  // namespace underway::raft

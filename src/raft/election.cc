@@ -68,24 +68,38 @@ bool Election::MayStand() const {
          node_.log.StalledTicks(node_.now) < node_.limits().stall_ticks;
 }
 
+// With priority 0 it stands only for the sake of a member that is in touch and cannot win itself.
+bool Election::WantsToLead() const {
+  const auto electable = [&](const auto& ballot) {
+    return node_.config().PriorityOf(ballot.first) > 0;
+  };
+  const bool needed = node_.now < needed_until_ ||
+                      (node_.now - pre_vote_->opened_at >= node_.limits().election_ticks &&
+                       std::ranges::any_of(pre_vote_->granted, electable));
+  return (node_.electable() || forcing() || needed) && succession_.IsOwnTurn();
+}
+
 void Election::Withdraw() {
   pre_vote_.reset();
   vote_.reset();
+  succession_.End();
   const uint64_t ticks = node_.limits().election_ticks;
   timeout_at_ = node_.now + node_.RandomIn(ticks, ticks + ticks / 2) + (node_.defers() ? ticks : 0);
 }
 
-void Election::OnLeaderHeard() {
-  Withdraw();
+// The timeout needs no random part, since the followers take turns.
+void Election::OnLeaderHeard(const MemberId& leader) {
+  pre_vote_.reset();
+  vote_.reset();
+  succession_.OnLeaderHeard(leader);
+  timeout_at_ = node_.now + node_.limits().election_ticks + 1;
   force_until_ = 0;
   lost_terms_ = 0;
   vouched_last_.reset();
 }
 
 void Election::ShortenTimeout() {
-  if (node_.defers()) return;
-  const uint64_t ticks = uint64_t{3} * node_.limits().heartbeat_ticks;
-  timeout_at_ = std::min(timeout_at_, node_.now + node_.RandomIn(ticks, ticks + kRetryTicks));
+  timeout_at_ = std::min(timeout_at_, node_.now + uint64_t{4} * node_.limits().heartbeat_ticks);
 }
 
 uint64_t Election::Force(std::vector<MemberId> voters) {
@@ -114,20 +128,24 @@ bool Election::Tick() {
   // The others' votes take about as long to sync as this member's own.
   if (vote_ && !node_.log.vote_durable()) ++timeout_at_;
   if (node_.now < timeout_at_) return false;
+  OnLeaderLost();
+  return true;
+}
+
+void Election::OnLeaderLost() {
+  succession_.OnLeaderLost();
   timeout_at_ = node_.now + node_.RandomIn(kRetryTicks, 2 * kRetryTicks);
   if (MayStand() && node_.log.vote_durable()) {
     const Term term = node_.term();
     // Ballots are kept from one try to the next, for networks slower than the retries.
     Term next = forcing() ? FirstTermOfNextEpoch(term) : term.Next();
     if (node_.is_new()) next = std::max(next, node_.options.least_founding_term);
-    if (!pre_vote_ || pre_vote_->term != next) pre_vote_ = Poll{next};
+    if (!pre_vote_ || pre_vote_->term != next) pre_vote_ = Poll{next, node_.now};
     Ask(true, next);
   }
-  return true;
 }
 
 void Election::StandNow() {
-  if (node_.defers() && handovers_declined_++ < kHandoversToDecline) return;
   if (node_.verified && MayStand()) Stand(node_.term().Next());
 }
 
@@ -135,7 +153,7 @@ void Election::Stand(Term term) {
   node_.log.SetVote(term, node_.self());
   took_part_in_force_ |= forcing();
   backed_force_ |= forcing();
-  handovers_declined_ = 0;
+  succession_.End();
   pre_vote_.reset();
   vote_ = Poll{term};
   const uint64_t wait = kRetryTicks << std::min(lost_terms_++, kMaxBackoffDoublings);
@@ -191,6 +209,11 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
   if (!up_to_date && request.last.term != 0) {
     needed_until_ = node_.now + uint64_t{2} * node_.limits().election_ticks;
   }
+  // It has only now lost the leader, so it may have refused this member a moment ago.
+  if (request.pre_vote && succession_.OnClaim(from, request.last) &&
+      !(pre_vote_ && pre_vote_->granted.contains(from))) {
+    OnLeaderLost();
+  }
   // A better log outside this member's voters would have no say in their election, and shows that
   // their configuration may be an old one.
   if (!node_.verified && !forcing() && request.last > node_.index().last() &&
@@ -222,7 +245,6 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
   if (request.pre_vote || !reply.granted) return node_.Send(from, reply);
   took_part_in_force_ |= request.forced;
   node_.log.SetVote(request.term, from);
-  handovers_declined_ = 0;
   undurable_vote_ = {from, {node_.AsSender(), reply}};
   Withdraw();
 }
@@ -261,7 +283,7 @@ bool Election::Flush() {
     node_.out.messages.push_back(*std::exchange(undurable_vote_, std::nullopt));
   }
   if (vote_ && durable && Carries(*vote_, false)) return true;
-  if (pre_vote_ && Carries(*pre_vote_, true)) Stand(pre_vote_->term);
+  if (pre_vote_ && Carries(*pre_vote_, true) && WantsToLead()) Stand(pre_vote_->term);
   return false;
 }
 

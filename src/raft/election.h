@@ -16,6 +16,7 @@
 
 #include "raft/node_state.h"
 #include "raft/status.h"
+#include "raft/succession.h"
 
 namespace underway::raft {
 
@@ -40,7 +41,9 @@ class Election {
 
   // Stops standing and restarts the timeout.
   void Withdraw();
-  void OnLeaderHeard();
+  // `leader` may be this member.
+  void OnLeaderHeard(const MemberId& leader);
+  void SetLine(std::vector<MemberId> line) { succession_.SetLine(std::move(line)); }
   // Leaves a living leader just the time to connect again.
   void ShortenTimeout();
   // These two are the operator's. See Node.
@@ -49,6 +52,8 @@ class Election {
 
   // True if the timeout has passed, so that the leader is presumed dead.
   bool Tick();
+  // Asks for pre-votes, as when the timeout has passed.
+  void OnLeaderLost();
   // Skips the pre-vote, at the leader's request.
   void StandNow();
   // Until it next hears a leader or leads, it votes as if its log ended at `last`.
@@ -61,11 +66,13 @@ class Election {
  private:
   struct Poll {
     Term term = 0;
+    uint64_t opened_at = 0;
     Ballots granted;
   };
 
   void BeginForce(std::vector<MemberId> voters, const MemberId& sponsor);
   bool MayStand() const;
+  bool WantsToLead() const;
   // Names the force that began this log's epoch, if any. Two forces can begin the same epoch,
   // and the terms of their logs do not compare.
   std::optional<uint64_t> ForcedAt() const;
@@ -77,8 +84,9 @@ class Election {
   bool Carries(const Poll& poll, bool pre_vote) const;
 
   NodeState& node_;
+  Succession succession_{node_};
   uint64_t timeout_at_ = 0;
-  uint64_t needed_until_ = 0;  // Until then it stands even without a vote of its own.
+  uint64_t needed_until_ = 0;  // Until then it stands even without a vote or a priority.
   uint64_t force_until_ = 0;
   std::vector<MemberId> forced_voters_;
   MemberId sponsor_;  // The survivor that the operator asked.
@@ -86,7 +94,6 @@ class Election {
   bool backed_force_ = false;  // It has stood or granted a ballot since the operator last asked it.
   bool took_part_in_force_ = false;  // In this boot: an operator has vouched for this disk.
   uint32_t lost_terms_ = 0;
-  uint32_t handovers_declined_ = 0;
   std::optional<LogPoint> vouched_last_;
   // Both are open when a candidate polls for the next term: slow votes for this one still count.
   std::optional<Poll> pre_vote_;

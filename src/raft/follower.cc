@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "raft/fitness.h"
+
 namespace underway::raft {
 
 // With a full log it falls behind as a slow disk would, unless the set cannot do without it. Its
@@ -89,6 +91,7 @@ void Follower::On(const Heartbeat& heartbeat) {
   if (heartbeat.wants_profile) reply.profile = node_.OwnProfile();
   const bool tells_indexes = reply.profile || !node_.config().IsVoter(node_.self());
   if (tells_indexes) reply.equipped_at = health_.ReportIndexes();
+  if (heartbeat.line) reply.condition = OwnCondition();
   node_.Send(leader_, std::move(reply));
   if (const auto id = health_.TakeQuestion()) node_.Send(leader_, ReadRequest{*id});
 }
@@ -99,6 +102,17 @@ HeartbeatReply Follower::Report() {
           .durable = DurableMatch(),
           .applied = node_.durable_applied(),
           .installing = node_.installing};
+}
+
+Condition Follower::OwnCondition() const {
+  const uint64_t waited = std::max(node_.read_wait_ticks, node_.log.StalledTicks(node_.now));
+  const uint64_t steady_ticks = node_.now - std::min(node_.steady_from, node_.now);
+  const uint64_t steady_seconds = steady_ticks * kTickInterval / std::chrono::seconds(1);
+  return {
+      .works = health_.health() == Health::kHealthy && waited < node_.limits().stall_ticks,
+      .aside = node_.store.aside,
+      .yields = node_.yields(),
+      .steady_seconds = static_cast<uint32_t>(std::min<uint64_t>(steady_seconds, kSteadySeconds))};
 }
 
 void Follower::On(SnapshotOrder& order) {
@@ -123,7 +137,7 @@ void Follower::LearnCommit(Position position) {
 // Patience grows only for a fault that every leader has. A successor that still commits when it
 // would have had to yield shows that the handover helped.
 void Follower::OnLeaderCommitted() {
-  unblocked_at_ = set_moved_at_ = node_.now;
+  set_moved_at_ = node_.now;
   if (node_.backoff.entries_were_lost && node_.now - began_at_ >= node_.limits().stall_ticks) {
     node_.backoff.forgiven = node_.backoff.yields;
   }
@@ -135,7 +149,6 @@ Position Follower::DurableMatch() const {
 
 void Follower::Flush() {
   const Position durable = DurableMatch();
-  if (durable <= leader_commit_) unblocked_at_ = node_.now;
   if (!node_.verified && verify_position_ != 0 && durable >= verify_position_) {
     node_.BecomeVerified(std::min(verify_position_, leader_commit_));
     owes_reply_ = true;

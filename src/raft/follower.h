@@ -16,9 +16,6 @@ class Follower {
 
   const MemberId& leader() const { return leader_; }
   Position awaited() const { return awaited_; }
-  // Whether entries that this member has synced have long waited, with none committing. In a set
-  // that is slow everywhere, they are not synced here either.
-  bool LeaderIsStalled() const { return node_.now - unblocked_at_ >= node_.limits().stall_ticks; }
 
   void On(Append& append);
   void On(const Heartbeat& heartbeat);
@@ -48,6 +45,7 @@ class Follower {
   void OnLeaderCommitted();
   Position DurableMatch() const;
   HeartbeatReply Report();
+  Condition OwnCondition() const;
 
   NodeState& node_;
   HealthMonitor& health_;
@@ -56,7 +54,6 @@ class Follower {
   Position matched_ = 0;  // The log equals the leader's up to here.
   Position leader_commit_ = 0;
   Position majority_applied_ = 0;
-  uint64_t unblocked_at_ = node_.now;
   uint64_t set_moved_at_ = node_.now;  // The leader committed, or had nothing to commit.
   Position verify_position_ = 0;
   Position acknowledged_ = 0;

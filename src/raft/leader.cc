@@ -10,7 +10,11 @@ namespace underway::raft {
 
 Leader::Leader(NodeState& state, ReadTickets& own_reads, HealthMonitor& health,
                const std::optional<Config>& config)
-    : node_(state), own_reads_(own_reads), health_(health), elected_at_(state.now) {
+    : node_(state),
+      own_reads_(own_reads),
+      health_(health),
+      elected_at_(state.now),
+      serves_(config || state.electable()) {
   MatchPeersToConfig(config.value_or(state.config()));
   term_start_ = config ? LogConfig(*config) : LogNoop();
   if (!state.verified) own_verify_position_ = LogVerify({state.self(), state.nonce});
@@ -81,8 +85,10 @@ void Leader::OrderSnapshot(const Peer& peer, SnapshotOrder order) {
       donors.push_back(&donor);
     }
   }
-  std::ranges::sort(donors, std::greater{},
-                    [](const Peer* donor) { return donor->progress().applied; });
+  // One without a vote may be far away.
+  std::ranges::sort(donors, std::greater{}, [this](const Peer* donor) {
+    return std::pair(node_.config().IsVoter(donor->id()), donor->progress().applied);
+  });
   for (const Peer* donor : donors) order.donors.push_back(donor->id());
   order.donors.push_back(node_.self());
   node_.Send(peer.id(), std::move(order));
@@ -158,6 +164,10 @@ void Leader::StartRound(bool periodic) {
                       .commit = node_.commit_point(),
                       .wants_profile = periodic};
   heartbeat.apply = {MajorityApplied(), awaited_};
+  if (periodic) {
+    heartbeat.line = Line();
+    applied_earlier_ = std::exchange(applied_lately_, heartbeat.apply->majority);
+  }
   for (Peer& peer : peers_) {
     if (periodic || peer.live()) peer.SendHeartbeat(heartbeat, last_verify_);
   }
@@ -167,7 +177,7 @@ void Leader::StartRound(bool periodic) {
 void Leader::ServeReads() {
   if (reads_.empty()) return;
   const auto confirmed = [&] { return Count(&PeerProgress::round, round_).ReachedByQuorum(); };
-  if (reads_.back().round > round_ && confirmed() >= round_) StartRound(false);
+  if (reads_queued() && confirmed() >= round_) StartRound(false);
   if (node_.commit < term_start_) return;
   for (const uint64_t round = confirmed(); !reads_.empty() && reads_.front().round <= round;
        reads_.pop_front()) {
@@ -190,8 +200,15 @@ bool Leader::Tick() {
     if (!handover_) handover_ = {.give_up_at = now + node_.limits().election_ticks};
     handover_->must_step_down = true;
   }
-  if (!handover_) YieldIfReplaying();
+  const auto electable = [&](const Peer* voter) {
+    return voter->live() && FitnessOf(*voter).electable;
+  };
+  if (!serves_ && now - elected_at_ > node_.limits().quorum_ticks &&
+      std::ranges::none_of(voters_, electable)) {
+    return false;
+  }
   if (!handover_) YieldIfStuck();
+  if (!handover_) YieldIfOutranked();
   if (handover_ && now >= handover_->give_up_at) {
     if (handover_->must_step_down) return false;
     handover_.reset();

@@ -11,6 +11,7 @@
 #include <set>
 #include <vector>
 
+#include "raft/fitness.h"
 #include "raft/health.h"
 #include "raft/node_state.h"
 #include "raft/peer.h"
@@ -27,9 +28,12 @@ class Leader {
 
   Position term_start() const { return term_start_; }
   bool handing_over() const { return handover_ && node_.now >= handover_->notice_until; }
+  bool in_notice() const { return handover_ && !handing_over(); }
   bool gave_notice() const {
     return expects_to_yield_ || (handover_ && handover_->notice_until != 0);
   }
+  // One that won with priority 0 only passes its log on.
+  bool serves() const { return serves_; }
   Position awaited() const { return awaited_; }
   bool CommitCanAdvance() const { return HeldByQuorum() > node_.commit; }
   // How long entries have waited with none committing.
@@ -40,11 +44,14 @@ class Leader {
   Position Log(EntryKind kind, Payload payload);
   Position CallRoll() { return roll_call_ = LogNoop(); }
   Position ChangeMembership(const MembershipChange& change);
-  void TransferLeadership(const MemberId& target, bool force, bool with_notice);
-  void YieldTo(const MemberId& target);
+  void TransferLeadership(const MemberId& target, bool force);
+  void EndNotice();
+  void OnIndexes(IndexRatings indexes) { indexes_ = std::move(indexes); }
   size_t CountApplied(Position position);
   // `from` may be this member.
   void ConfirmRead(const MemberId& from, uint64_t id);
+  bool reads_queued() const { return !reads_.empty() && reads_.back().round > round_; }
+  void HurryReads() { round_wanted_ |= reads_queued(); }
 
   // Takes any message of this term that is meant for a leader.
   void Step(const MemberId& from, Message& message);
@@ -69,11 +76,17 @@ class Leader {
     uint64_t give_up_at;
     bool must_step_down = false;
     bool abandons_entries = false;
-    Position least_applied = 0;  // By the successor.
-    uint64_t notice_until = 0;   // It still takes proposals until then.
-    uint64_t awaits_commit_until = UINT64_MAX;
+    bool only_upward = false;   // To a member that outranks this one.
+    uint64_t notice_until = 0;  // It still takes proposals until then.
+    uint64_t choosy_until = 0;  // Until then it waits for the fittest to hold the whole log.
     uint64_t ask_at = 0;
     std::vector<MemberId> asked;
+  };
+  // A span of time in which some member has outranked this one, for one reason.
+  struct Outranked {
+    std::string_view reason;
+    uint64_t since = 0;
+    uint64_t last = 0;
   };
 
   Peer* Find(const MemberId& id);
@@ -126,9 +139,13 @@ class Leader {
 
   bool CanLead(const Peer& peer) const;
   bool EntriesDoNotArrive(uint64_t ticks) const;
-  void YieldIfReplaying();
+  Fitness FitnessOf(const MemberId& member, const Condition& condition, Position applied) const;
+  Fitness FitnessOf(const Peer& peer) const;
+  std::optional<Advantage> AdvantageOf(const Peer& peer) const;
+  std::vector<MemberId> Line() const;
+  void YieldIfOutranked();
   void YieldIfStuck();
-  void BeginHandover(const MemberId& target, bool with_notice = false);
+  void BeginHandover(const MemberId& target, bool with_notice);
   Position LogOfSuccessor() const;
   bool Starved(const Peer& peer) const;
   void ContinueHandover();
@@ -139,7 +156,7 @@ class Leader {
   const uint64_t elected_at_;
   uint64_t committed_at_ = elected_at_;  // Or when it last had nothing to commit.
   uint64_t troubled_at_ = elected_at_;
-  uint64_t not_overtaken_at_ = elected_at_;  // When no other could have served sooner.
+  const bool serves_;
   Position term_start_ = 0;
   Position own_verify_position_ = 0;
   Position last_verify_ = 0;         // Of any member, from set version 6 on.
@@ -156,6 +173,11 @@ class Leader {
   bool round_wanted_ = false;
   Position awaited_ = 0;
   std::deque<PendingRead> reads_;
+  // What a majority had applied at the last periodic heartbeat, and at the one before.
+  Position applied_lately_ = 0;
+  Position applied_earlier_ = 0;
+  IndexRatings indexes_;
+  Outranked outranked_;
   std::optional<Handover> handover_;
   bool expects_to_yield_ = false;
 };

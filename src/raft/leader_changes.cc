@@ -85,7 +85,7 @@ Position Leader::ChangeMembership(const MembershipChange& change) {
          "an earlier change of membership or leadership has not finished; try again");
   }
   const Config next = ChangedConfig(ConfigWithReportedSeeds(), change);
-  if (node_.config().IsVoter(change.member)) CheckQuorumRemains(next.Voters());
+  if (next.Voters() != node_.config().Voters()) CheckQuorumRemains(next.Voters());
   return LogConfig(next);
 }
 
@@ -137,7 +137,12 @@ void Leader::RaiseSetVersion() {
   const Config& current = node_.config();
   int common = node_.options.set_version;
   if (current.set_version >= common || !MayChangeMembership()) return;
-  for (const Peer& peer : peers_) common = std::min(common, peer.profile().set_version);
+  for (const Peer& peer : peers_) {
+    // One without a vote holds up no upgrade. It gets no entries until it has followed.
+    const ConfigMember* member = current.Find(peer.id());
+    if (member != nullptr && member->voting == VotingRole::kLearner) continue;
+    common = std::min(common, peer.profile().set_version);
+  }
   common = std::max(common, kSetVersion6);  // A member that reads less is refused.
   if (common <= current.set_version) return;
   Config raised = current;

@@ -14,10 +14,11 @@ constexpr uint32_t kMaxPatienceDoublings = 3;
 constexpr uint64_t kDeferTicks = 12'000;
 constexpr uint64_t kProbationTicks = 200;
 // Drivers do not retry a write that waited for a connection while its leader changed. So they are
-// told to send no more, and those that wait get this long to finish.
-constexpr uint64_t kNoticeTicks = 10;
-// After this many requests in vain, those who were asked are taken to have yielded lately too.
-constexpr size_t kAsksBeforeInsisting = 4;
+// told to send no more this long before a leader with a stuck log yields.
+constexpr uint64_t kWarningTicks = 10;
+// A rival drops out for a moment after each change of an index, until it has reported again.
+constexpr uint64_t kRivalGapTicks = 60;
+constexpr uint64_t kVainAskTicks = 1200;
 
 }  // namespace
 
@@ -26,29 +27,82 @@ bool Leader::CanLead(const Peer& peer) const {
          std::ranges::count(voters_, &peer) > 0;
 }
 
-void Leader::TransferLeadership(const MemberId& target, bool force, bool with_notice) {
+Fitness Leader::FitnessOf(const MemberId& member, const Condition& condition,
+                          Position applied) const {
+  const double priority = node_.config().PriorityOf(member);
+  Fitness fitness{.works = condition.works,
+                  .electable = priority > 0,
+                  .whole = !condition.aside,
+                  .current = applied >= term_start_,
+                  .trust = -int64_t{condition.yields},
+                  .priority = priority,
+                  .steady_seconds = condition.steady_seconds,
+                  .applied = applied};
+  if (!indexes_.empty()) {
+    fitness.indexes = indexes_.contains(member) ? indexes_.at(member) : IndexRating::kUnknown;
+  }
+  return fitness;
+}
+
+Fitness Leader::FitnessOf(const Peer& peer) const {
+  Fitness fitness = FitnessOf(peer.id(), peer.progress().condition, peer.progress().applied);
+  fitness.current &= fitness.applied >= applied_earlier_;
+  if (const auto asks = node_.vain_asks.find(peer.id());
+      asks != node_.vain_asks.end() && node_.now < asks->second.forget_at) {
+    fitness.trust -= asks->second.count;
+  }
+  return fitness;
+}
+
+std::optional<Advantage> Leader::AdvantageOf(const Peer& peer) const {
+  if (!CanLead(peer)) return std::nullopt;
+  const Condition own{.aside = node_.store.aside, .yields = node_.yields()};
+  return raft::AdvantageOf(FitnessOf(peer), FitnessOf(node_.self(), own, node_.applied),
+                           node_.limits());
+}
+
+std::vector<MemberId> Leader::Line() const {
+  std::vector<MemberId> line;
+  for (const Peer* voter : voters_) {
+    if (CanLead(*voter)) line.push_back(voter->id());
+  }
+  std::ranges::stable_sort(line, std::greater(), [this](const MemberId& id) {
+    const Fitness fitness = FitnessOf(*Find(id));
+    return std::pair(fitness.electable, fitness);  // The others would not take their turns.
+  });
+  return line;
+}
+
+void Leader::TransferLeadership(const MemberId& target, bool force) {
   if (target == node_.self()) return;
   const bool possible = std::ranges::any_of(peers_, [&](const Peer& peer) {
-    return CanLead(peer) && (target.empty() || peer.id() == target);
+    return CanLead(peer) && FitnessOf(peer).electable && (target.empty() || peer.id() == target);
   });
   if (!possible && !force) {
-    Fail(Code::kNodeNotFound, "cannot hand leadership over: {} a reachable, verified voter",
+    Fail(Code::kNodeNotFound,
+         "cannot hand leadership over: {} a reachable, verified voter with a priority above 0",
          target.empty() ? "no other member is" : target + " is not");
   }
-  if (!handover_) BeginHandover(target, with_notice);
+  if (!handover_) BeginHandover(target, /*with_notice=*/possible);
   handover_->must_step_down |= force;
 }
 
-void Leader::YieldTo(const MemberId& target) {
-  if (handover_ || target == node_.self()) return;
-  TransferLeadership(target, false, true);
-  handover_->awaits_commit_until = node_.now + node_.limits().election_ticks;
+void Leader::BeginHandover(const MemberId& target, bool with_notice) {
+  const bool has_clients = serves_ && node_.applied >= term_start_;
+  const uint64_t notice_ticks = with_notice && has_clients ? node_.limits().notice_ticks : 0;
+  const uint64_t begins_at = node_.now + notice_ticks;
+  handover_ = {.target = target,
+               .give_up_at = begins_at + uint64_t{2} * node_.limits().election_ticks,
+               .notice_until = notice_ticks > 0 ? begins_at : 0,
+               .choosy_until = begins_at + node_.limits().heartbeat_ticks};
 }
 
-void Leader::BeginHandover(const MemberId& target, bool with_notice) {
-  const uint64_t begins_at = node_.now + (with_notice ? kNoticeTicks : 0);
-  handover_ = {target, begins_at + uint64_t{2} * node_.limits().election_ticks};
-  if (with_notice) handover_->notice_until = handover_->ask_at = begins_at;
+void Leader::EndNotice() {
+  if (!in_notice()) return;
+  const uint64_t saved = handover_->notice_until - node_.now;
+  handover_->notice_until -= saved;
+  handover_->choosy_until -= saved;
+  handover_->give_up_at -= saved;
 }
 
 uint64_t Leader::StalledTicks() const {
@@ -69,35 +123,41 @@ bool Leader::EntriesDoNotArrive(uint64_t ticks) const {
   return starved && able >= MajorityOf(voters_.size() + self_votes_);
 }
 
-// A member with a backlog must be free to win, since no other log may do. But it serves nothing
-// until it has applied its term's first entry. That is no fault, so it does not back off.
-void Leader::YieldIfReplaying() {
-  const auto could_serve = [&](const Peer& peer) {
-    return CanLead(peer) && peer.progress().applied >= term_start_;
-  };
-  if (node_.applied >= term_start_ || std::ranges::none_of(peers_, could_serve)) {
-    not_overtaken_at_ = node_.now;
-  } else if (node_.now - not_overtaken_at_ >= node_.limits().election_ticks) {
-    BeginHandover({});
-    handover_->least_applied = term_start_;
-    node_.out.yields_because = "it is still applying its log, and another member has finished";
+// Any member must be free to win, since no other log may do. It then passes the lead upward.
+void Leader::YieldIfOutranked() {
+  std::optional<Advantage> soonest;
+  for (const Peer* voter : voters_) {
+    const std::optional<Advantage> advantage = AdvantageOf(*voter);
+    if (!advantage) continue;
+    if (!soonest || advantage->patience_ticks < soonest->patience_ticks) soonest = advantage;
   }
+  if (!soonest) return;
+  if (soonest->reason != outranked_.reason || node_.now - outranked_.last > kRivalGapTicks) {
+    outranked_ = {soonest->reason, node_.now};
+  }
+  outranked_.last = node_.now;
+  if (node_.now - outranked_.since < soonest->patience_ticks) return;
+  outranked_ = {};
+  BeginHandover({}, /*with_notice=*/true);
+  handover_->only_upward = true;
+  node_.out.yields_because = soonest->reason;
 }
 
+// That a leader does not work shows only while it leads, so it remembers that afterwards.
 void Leader::YieldIfStuck() {
   Backoff& backoff = node_.backoff;
   const uint32_t doublings =
       std::clamp(backoff.yields_in_vain(), 1U, kMaxPatienceDoublings + 1) - 1;
   const uint64_t patience = uint64_t{node_.limits().stall_ticks} << doublings;
   // With only its log stuck it still answers writes, so a notice helps.
-  expects_to_yield_ = node_.applied > node_.log.durable() && patience > kNoticeTicks &&
-                      health_.Stuck(patience - kNoticeTicks);
+  expects_to_yield_ = node_.applied > node_.log.durable() && patience > kWarningTicks &&
+                      health_.Stuck(patience - kWarningTicks);
   const bool unheard = EntriesDoNotArrive(patience);
   const bool reads_hang =
       node_.read_wait_ticks >= patience &&
       std::ranges::any_of(peers_, [this](const Peer& peer) { return CanLead(peer); });
   if (unheard || reads_hang || health_.Stuck(patience)) {
-    BeginHandover({});
+    BeginHandover({}, /*with_notice=*/false);
     handover_->abandons_entries = unheard;
     node_.out.yields_because = unheard ? "its entries do not reach the other members"
                                : reads_hang
@@ -149,39 +209,40 @@ bool Leader::Starved(const Peer& peer) const {
 // Waits, if it can, until everything proposed has committed, so that no write is left in doubt.
 void Leader::ContinueHandover() {
   Handover& handover = *handover_;
-  if (node_.now < handover.ask_at) return;
+  if (!handing_over() || node_.now < handover.ask_at) return;
   Position needed = node_.log.last();
   if (handover.abandons_entries) {
     needed = LogOfSuccessor();
-  } else if (node_.commit < needed && node_.now < handover.awaits_commit_until) {
+  } else if (node_.commit < needed) {
     return;
   }
   // One that gets the entries may be behind the same bad link. It is tried only once a handover has
   // not helped.
   const bool first_try = node_.backoff.yields_in_vain() <= 1;
-  // One that was asked and did not stand may be stalled, or may have yielded lately.
-  const auto rank = [&, majority = MajorityApplied()](const Peer& peer) {
-    const Position applied = peer.progress().applied;
+  // One that was asked and did not stand may be stalled.
+  const auto rank = [&](const Peer& peer) {
+    const Fitness fitness = FitnessOf(peer);
     const bool starved = handover.abandons_entries && Starved(peer);
-    return std::tuple(applied >= majority, starved && first_try,
-                      -std::ranges::count(handover.asked, peer.id()), starved, applied);
+    return std::tuple(starved && first_try && fitness.current,
+                      -std::ranges::count(handover.asked, peer.id()), starved, fitness);
   };
+  const bool choosy = !handover.abandons_entries && node_.now < handover.choosy_until;
   const Peer* best = nullptr;
   for (const Peer& peer : peers_) {
-    if (!CanLead(peer) || peer.progress().match.any < needed) continue;
-    if (peer.progress().applied < handover.least_applied) continue;
+    if (!CanLead(peer) || !FitnessOf(peer).electable) continue;
+    if (!choosy && peer.progress().match.any < needed) continue;
+    if (handover.only_upward && !AdvantageOf(peer)) continue;
     if (!handover.target.empty() && peer.id() != handover.target) continue;
     if (best == nullptr || rank(peer) > rank(*best)) best = &peer;
   }
-  if (best == nullptr) return;
+  if (best == nullptr || best->progress().match.any < needed) return;
   handover.ask_at = node_.now + kRetryTicks;
-  // If all defer, asking each in turn until one gives in would outlast the handover.
-  const bool insists =
-      handover.asked.size() >= kAsksBeforeInsisting && Contains(handover.asked, best->id());
-  handover.asked.push_back(best->id());
-  for (uint32_t left = insists ? kHandoversToDecline : 1; left > 0; --left) {
-    node_.Send(best->id(), TimeoutNow{});
+  if (!Contains(handover.asked, best->id())) {
+    VainAsks& asks = node_.vain_asks[best->id()];
+    asks = {(node_.now < asks.forget_at ? asks.count : 0) + 1, node_.now + kVainAskTicks};
   }
+  handover.asked.push_back(best->id());
+  node_.Send(best->id(), TimeoutNow{});
 }
 
 }  // namespace underway::raft

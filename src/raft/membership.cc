@@ -41,6 +41,8 @@ void Edit(Config& config, const MembershipChange& change) {
       if (member != nullptr && member->voting == VotingRole::kLearner)
         refuse("is already a learner");
       return SetVotingRole(config, change.member, VotingRole::kLearner);
+    case MembershipChange::Kind::kPlace:
+      return;
     case MembershipChange::Kind::kRemove:
       if (member == nullptr) refuse("is not a member of the set");
       std::erase_if(config.members, [&](const ConfigMember& m) { return m.id == change.member; });
@@ -74,6 +76,16 @@ void CheckVoterCount(size_t count, bool spare) {
   }
 }
 
+void CheckSizeAndPriorities(const Config& config) {
+  if (config.members.size() > kMaxMembers) {
+    Fail(Code::kInvalidReplicaSetConfig, "a set has at most {} members", kMaxMembers);
+  }
+  const auto electable = [&](const MemberId& voter) { return config.PriorityOf(voter) > 0; };
+  if (std::ranges::none_of(config.Voters(), electable)) {
+    Fail(Code::kInvalidReplicaSetConfig, "a set needs a voting member with a priority above 0");
+  }
+}
+
 std::vector<MemberId> CheckedVoters(std::vector<MemberId> voters) {
   SortDistinct(voters);
   CheckVoterCount(voters.size());
@@ -97,23 +109,27 @@ Config ForcedConfig(const Config& current, const std::vector<MemberId>& voters, 
                 .set_version = current.set_version};
   for (const MemberId& voter : voters) {
     const ConfigMember* known = current.Find(voter);
-    config.members.push_back(
-        {voter, VotingRole::kVoter, known ? known->seeds : std::vector<MemberId>{}});
+    ConfigMember& member = config.members.emplace_back(known ? *known : ConfigMember{voter});
+    member.voting = VotingRole::kVoter;
+    if (member.placement.priority == 0) member.placement = {.tags = member.placement.tags};
   }
   return config;
 }
 
 Config ChangedConfig(Config current, const MembershipChange& change) {
-  if (change.member.empty()) Fail(Code::kInvalidReplicaSetConfig, "a member needs a host and port");
+  if (change.member.empty() && change.kind != MembershipChange::Kind::kPlace) {
+    Fail(Code::kInvalidReplicaSetConfig, "a member needs a host and port");
+  }
   const bool adds_vote = change.kind == MembershipChange::Kind::kAddVoter;
   const bool removes_vote = current.IsVoter(change.member);
   Config next = NextVersion(std::move(current));
   Edit(next, change);
+  for (ConfigMember& member : next.members) {
+    if (change.placements.contains(member.id)) member.placement = change.placements.at(member.id);
+  }
   CheckVoterCount(next.Voters().size(), /*spare=*/true);
   CheckVoterCount(next.EventualVoters().size(), /*spare=*/true);
-  if (next.members.size() > kMaxMembers) {
-    Fail(Code::kInvalidReplicaSetConfig, "a set has at most {} members", kMaxMembers);
-  }
+  CheckSizeAndPriorities(next);
   std::optional<std::string> problem;
   if (adds_vote) problem = SeedsProblem(next, next.EventualVoters());
   if (removes_vote) problem = SeedsProblem(next);

@@ -15,12 +15,15 @@ namespace underway::raft {
 
 // Throws unless it is 1 to kMaxVoters, or with `spare` one more, as in a running set.
 void CheckVoterCount(size_t count, bool spare = false);
+// Throws if it has over kMaxMembers, or no voter that can lead.
+void CheckSizeAndPriorities(const Config& config);
 // Sorts, removes repeats, and checks the count.
 std::vector<MemberId> CheckedVoters(std::vector<MemberId> voters);
 
 Config FoundingConfig(const std::vector<MemberId>& seeds, uint64_t set_id, uint64_t wall_seconds);
 
-// `last` is the end of the log, so that the new time base is above every time handed out.
+// `last` is the end of the log, so that the new time base is above every time handed out. Each
+// of `voters` becomes one that can lead.
 Config ForcedConfig(const Config& current, const std::vector<MemberId>& voters, Position last,
                     uint64_t wall_seconds);
 

@@ -20,6 +20,8 @@ auto Fields(T& m) {
     return std::tie(m.point, m.fingerprint);
   } else if constexpr (std::same_as<Plain, Sender>) {
     return std::tie(m.term, m.set_id, m.nonce, m.verified, m.empty_log, m.knows_commit);
+  } else if constexpr (std::same_as<Plain, Condition>) {
+    return std::tie(m.works, m.aside, m.yields, m.steady_seconds);
   } else if constexpr (std::same_as<Plain, Profile>) {
     return std::tie(m.set_version, m.storage_format, m.seeds);
   } else if constexpr (std::same_as<Plain, VoteRequest>) {
@@ -54,6 +56,28 @@ auto Fields(T& m) {
   }
 }
 
+// Optional fields that later releases added. Those that end a message and are empty are left out,
+// so that an earlier release can read it.
+template <class T>
+auto LaterFields(T& m) {
+  using Plain = std::remove_const_t<T>;
+  if constexpr (std::same_as<Plain, VoteRequest>) {
+    return std::tie(m.sponsor, m.forced_at);
+  } else if constexpr (std::same_as<Plain, VoteReply>) {
+    return std::tie(m.committed);
+  } else if constexpr (std::same_as<Plain, Append>) {
+    return std::tie(m.history_id);
+  } else if constexpr (std::same_as<Plain, Heartbeat>) {
+    return std::tie(m.history_id, m.line);
+  } else if constexpr (std::same_as<Plain, HeartbeatReply>) {
+    return std::tie(m.equipped_at, m.condition);
+  } else if constexpr (std::same_as<Plain, SnapshotOrder>) {
+    return std::tie(m.for_indexes);
+  } else {
+    return std::tie();
+  }
+}
+
 class Encoder {
  public:
   explicit Encoder(std::string& out) : out_(out) {}
@@ -77,26 +101,18 @@ class Encoder {
       if constexpr (std::same_as<T, Heartbeat>) {
         if (value.apply) Put(*value.apply);
       }
-      if constexpr (std::same_as<T, Append> || std::same_as<T, Heartbeat>) {
-        if (value.history_id) PutFixed(out_, *value.history_id);
-      }
-      if constexpr (std::same_as<T, VoteRequest>) {
-        if (value.sponsor || value.forced_at) Put(value.sponsor);
-        if (value.forced_at) Put(value.forced_at);
-      }
-      if constexpr (std::same_as<T, VoteReply>) {
-        if (value.committed) Put(value.committed);
-      }
-      if constexpr (std::same_as<T, HeartbeatReply>) {
-        if (value.equipped_at) Put(value.equipped_at);
-      }
-      if constexpr (std::same_as<T, SnapshotOrder>) {
-        if (value.for_indexes) Put(value.for_indexes);
-      }
+      std::apply([&](const auto&... field) { PutLater(field...); }, LaterFields(value));
     }
   }
 
  private:
+  void PutLater() {}
+  void PutLater(const auto& first, const auto&... rest) {
+    if (!(first || ... || rest)) return;
+    Put(first);
+    PutLater(rest...);
+  }
+
   void PutEntries(const std::vector<Entry>& entries) {
     constexpr size_t kMaxEntryHeaderBytes = 24;
     size_t size = out_.size() + kMaxEntryHeaderBytes;
@@ -157,22 +173,8 @@ class Decoder {
       if constexpr (std::same_as<T, Heartbeat>) {
         if (!in_.done()) Get(value.apply.emplace());
       }
-      if constexpr (std::same_as<T, Append> || std::same_as<T, Heartbeat>) {
-        if (!in_.done()) value.history_id = in_.Fixed<uint64_t>();
-      }
-      if constexpr (std::same_as<T, VoteRequest>) {
-        if (!in_.done()) Get(value.sponsor);
-        if (!in_.done()) Get(value.forced_at);
-      }
-      if constexpr (std::same_as<T, VoteReply>) {
-        if (!in_.done()) Get(value.committed);
-      }
-      if constexpr (std::same_as<T, HeartbeatReply>) {
-        if (!in_.done()) Get(value.equipped_at);
-      }
-      if constexpr (std::same_as<T, SnapshotOrder>) {
-        if (!in_.done()) Get(value.for_indexes);
-      }
+      std::apply([&](auto&... field) { ((in_.done() ? void() : Get(field)), ...); },
+                 LaterFields(value));
     }
   }
 

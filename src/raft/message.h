@@ -29,6 +29,14 @@ struct Profile {
   std::vector<MemberId> seeds;  // `--members`.
 };
 
+// What a member knows of its own fitness to lead. See fitness.h.
+struct Condition {
+  bool works = true;
+  bool aside = false;
+  uint32_t yields = 0;
+  uint32_t steady_seconds = 0;
+};
+
 struct VoteRequest {
   bool pre_vote = false;  // Asks whether a vote would be granted, and changes nothing.
   Term term = 0;          // The term that the sender stands for.
@@ -94,6 +102,8 @@ struct Heartbeat {
   bool wants_profile = false;
   std::optional<ApplyProgress> apply;
   std::optional<uint64_t> history_id;  // As in Append, of `commit`. Only with `apply`.
+  // The voters in touch, fittest first. See succession.h. From set version 7 on.
+  std::optional<std::vector<MemberId>> line;
 };
 
 // In place of `equipped_at`: the sender lacks a unique index, and has not caught up. No index takes
@@ -109,6 +119,7 @@ struct HeartbeatReply {
   std::optional<Profile> profile;
   // StoreState::equipped_at. From a voter only with its profile.
   std::optional<Position> equipped_at;
+  std::optional<Condition> condition;  // In answer to a heartbeat with a `line`.
 };
 
 // Tells a member that the leader's log cannot bring it up to date.

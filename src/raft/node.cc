@@ -33,7 +33,7 @@ class Node::Machine {
   }
   // Shorter than an election timeout, so the first member to time out finds the others free.
   bool HasLiveLeader() const {
-    return leader || (!LeaderId().empty() && !leader_closed_ && !follower->LeaderIsStalled() &&
+    return leader || (!LeaderId().empty() && !leader_closed_ &&
                       state.now - leader_heard_at_ < state.limits().election_ticks * 3 / 4);
   }
   bool readable() const {
@@ -60,11 +60,13 @@ class Node::Machine {
     reads.FailOverdue();
     state.copy_called_off |=
         state.copies_for_indexes && state.now - state.set_moved_at > state.limits().stall_ticks;
+    if (leader || health() != Health::kHealthy) {
+      state.steady_from = std::max(state.steady_from, state.now);
+    }
     if (leader) {
       if (!leader->Tick()) LeaveRole();
     } else if (election.Tick()) {
-      const bool silent = state.now - leader_heard_at_ >= state.limits().election_ticks;
-      if (silent || !Deserts()) leader_heard_at_ = 0;
+      leader_heard_at_ = 0;
     }
   }
 
@@ -73,6 +75,12 @@ class Node::Machine {
     if (leader || LeaderId() != peer) return;
     leader_closed_ = true;
     election.ShortenTimeout();
+  }
+
+  void OnPeerRefused(const MemberId& peer) {
+    if (leader || LeaderId() != peer || !leader_closed_) return;
+    leader_heard_at_ = 0;
+    election.OnLeaderLost();
   }
 
   void Step(const MemberId& from, Message& message) {
@@ -84,7 +92,6 @@ class Node::Machine {
     }
 
     if (request != nullptr) {
-      if (request->pre_vote && state.config().IsVoter(from)) OnVoterWantsElection();
       election.On(from, sender, *request, HasLiveLeader());
     } else if (const auto* reply = std::get_if<VoteReply>(&message.body)) {
       election.On(from, sender, *reply);
@@ -192,19 +199,6 @@ class Node::Machine {
     return true;
   }
 
-  // The leader commits nothing, and a voter is out of its reach, so another leader may do better.
-  // This member then stands although it hears the leader, since that voter's log is too short to
-  // win.
-  bool Deserts() const {
-    return follower && follower->LeaderIsStalled() && state.now < election_wanted_until_;
-  }
-
-  void OnVoterWantsElection() {
-    // It asks again within twice kRetryTicks.
-    election_wanted_until_ = state.now + state.limits().election_ticks + 2 * kRetryTicks;
-    if (Deserts()) election.ShortenTimeout();
-  }
-
   void LeaveRole() {
     if (const auto last = leader ? leader->LogWithoutAbandonedEntries() : std::nullopt) {
       election.VoteAsIf(*last);
@@ -234,17 +228,26 @@ class Node::Machine {
   }
 
   Follower& Follow(const MemberId& from) {
-    if (!follower) follower.emplace(state, health_monitor, from);
+    if (!follower) {
+      follower.emplace(state, health_monitor, from);
+      state.vain_asks.erase(from);
+    }
     leader_heard_at_ = state.now;
     leader_closed_ = false;
-    if (!Deserts()) election.OnLeaderHeard();
+    election.OnLeaderHeard(from);
     return *follower;
   }
 
   void StepAsFollower(const MemberId& from, Message& message) {
     std::visit(Overloaded{
-                   [&](Append& append) { Follow(from).On(append); },
-                   [&](Heartbeat& heartbeat) { Follow(from).On(heartbeat); },
+                   [&](Append& append) {
+                     // A dead leader's last appends may trail the news, and are no sign of life.
+                     if (!follower || !leader_closed_) Follow(from).On(append);
+                   },
+                   [&](Heartbeat& heartbeat) {
+                     Follow(from).On(heartbeat);
+                     if (heartbeat.line) election.SetLine(std::move(*heartbeat.line));
+                   },
                    [&](SnapshotOrder& order) { Follow(from).On(order); },
                    [&](ReadReply& reply) {
                      reads.OnAnswer(reply.id, reply.position);
@@ -280,7 +283,7 @@ class Node::Machine {
       opening->set_version = std::max(opening->set_version, state.options.least_set_version);
       opening->base_id = state.config().base_id;
     }
-    election.OnLeaderHeard();
+    election.OnLeaderHeard(state.self());
     leader.emplace(state, reads, health_monitor, opening);
   }
 
@@ -304,7 +307,6 @@ class Node::Machine {
 
   uint64_t leader_heard_at_ = 0;  // Zero once the leader is presumed dead.
   bool leader_closed_ = false;    // Its connection, since then.
-  uint64_t election_wanted_until_ = 0;
   std::optional<Summary> summary_;
 };
 
@@ -341,6 +343,8 @@ void Node::OnAppendsLost(const MemberId& peer) {
 
 void Node::OnPeerClosed(const MemberId& peer) { machine_->OnPeerClosed(peer); }
 
+void Node::OnPeerRefused(const MemberId& peer) { machine_->OnPeerRefused(peer); }
+
 void Node::OnAppendsMoving(const MemberId& peer) {
   if (machine_->leader) machine_->leader->OnAppendsMoving(peer);
 }
@@ -348,6 +352,10 @@ void Node::OnAppendsMoving(const MemberId& peer) {
 void Node::OnReadWait(uint64_t ticks) { machine_->state.read_wait_ticks = ticks; }
 
 void Node::OnStoreState(const StoreState& store) { machine_->state.store = store; }
+
+void Node::OnIndexes(Term term, IndexRatings indexes) {
+  if (machine_->leader && term == this->term()) machine_->leader->OnIndexes(std::move(indexes));
+}
 
 bool Node::OnPersisted(uint64_t write_id) {
   NodeState& state = machine_->state;
@@ -404,6 +412,14 @@ std::optional<Position> Node::Propose(Payload payload) {
 
 uint64_t Node::RequestRead() { return machine_->reads.Request(); }
 
+bool Node::reads_queued() const {
+  return machine_->leader ? machine_->leader->reads_queued() : machine_->reads.queued();
+}
+
+void Node::HurryReads() {
+  machine_->leader ? machine_->leader->HurryReads() : machine_->reads.Hurry();
+}
+
 size_t Node::CountApplied(Position position) {
   return machine_->leader ? machine_->leader->CountApplied(position) : 0;
 }
@@ -424,11 +440,18 @@ Position Node::ChangeMembership(const MembershipChange& change) {
   return machine_->AsLeader().ChangeMembership(change);
 }
 
-void Node::TransferLeadership(const MemberId& target, bool force, bool with_notice) {
-  machine_->AsLeader().TransferLeadership(target, force, with_notice);
+void Node::TransferLeadership(const MemberId& target, bool force) {
+  machine_->AsLeader().TransferLeadership(target, force);
 }
 
-void Node::YieldTo(const MemberId& target) { machine_->AsLeader().YieldTo(target); }
+void Node::EndNotice() {
+  if (machine_->leader) machine_->leader->EndNotice();
+}
+
+void Node::WaivePriority(uint64_t ticks) {
+  constexpr uint64_t kSteadyTicks = std::chrono::seconds(kSteadySeconds) / kTickInterval;
+  machine_->state.steady_from = machine_->state.now + ticks - std::min(ticks, kSteadyTicks);
+}
 
 Error NeedsNoForce(const MemberId& leader) {
   return {Code::kIllegalOperation,
@@ -454,6 +477,9 @@ const MemberId& Node::leader() const { return machine_->LeaderId(); }
 bool Node::accepts_proposals() const {
   return machine_->leader && !machine_->leader->handing_over();
 }
+bool Node::leaving() const { return machine_->leader && machine_->leader->gave_notice(); }
+bool Node::in_notice() const { return machine_->leader && machine_->leader->in_notice(); }
+bool Node::serves_as_leader() const { return machine_->leader && machine_->leader->serves(); }
 Position Node::term_start() const { return machine_->leader ? machine_->leader->term_start() : 0; }
 uint64_t Node::nonce() const { return machine_->state.nonce; }
 bool Node::verified() const { return machine_->state.verified; }
@@ -471,9 +497,8 @@ Status Node::status() const {
                 .leader = leader(),
                 .verified = state.verified,
                 .installing = state.installing,
-                .leaving = machine_->leader && machine_->leader->gave_notice(),
+                .leaving = leaving(),
                 .health = health(),
-                .yields = state.defers() ? state.backoff.yields : 0,
                 .last = log().last(),
                 .durable = state.log.durable(),
                 .commit = state.commit,

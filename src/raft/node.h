@@ -35,6 +35,8 @@ class Node {
   void OnAppendsLost(const MemberId& peer);
   // Optional: `peer` has closed the connection that its heartbeats come by, so it may have died.
   void OnPeerClosed(const MemberId& peer);
+  // Optional: a new connection to `peer` was refused. After OnPeerClosed, it is taken for dead.
+  void OnPeerRefused(const MemberId& peer);
   // Optional: many more bytes of appends have reached `peer`, so its link is at worst slow.
   void OnAppendsMoving(const MemberId& peer);
 
@@ -42,6 +44,8 @@ class Node {
   void OnReadWait(uint64_t ticks);
   // Optional, before each Tick.
   void OnStoreState(const StoreState& store);
+  // Optional, on the leader of `term`: what it and the others have, as far as that is known.
+  void OnIndexes(Term term, IndexRatings indexes);
 
   // Every Write up to `write_id` is synced. If verified(), the crash mark must cover it first.
   // This and OnApplied return whether effects may follow. If not, taking them can wait for the next
@@ -65,6 +69,10 @@ class Node {
   // Starts a linearizable read, on the leader or through it. Returns a ticket for Effects::reads;
   // tickets never fall, and reads that share a round share one.
   uint64_t RequestRead();
+  // One round is in flight at a time, and later reads queue for the next. Hurrying them starts it
+  // now, which saves them up to a round trip.
+  bool reads_queued() const;
+  void HurryReads();
   // How many members the leader knows to have applied `position`; 0 on any other member. From now
   // on they tell it as soon as they have.
   size_t CountApplied(Position position);
@@ -80,11 +88,8 @@ class Node {
   Position ChangeMembership(const MembershipChange& change);
   // Pauses proposals and hands leadership to `target`, or to the best follower if that is empty.
   // If that has not happened within two election timeouts, this leader carries on, or with
-  // `force` steps down. `with_notice`, it first takes proposals for a moment as Status::leaving.
-  void TransferLeadership(const MemberId& target, bool force = false, bool with_notice = false);
-  // Likewise, with notice, for a leader whose commits are slow. It waits only briefly for them:
-  // `target` holds the whole log, and commits the rest.
-  void YieldTo(const MemberId& target);
+  // `force` steps down. It first gives notice: it takes proposals as Status::leaving.
+  void TransferLeadership(const MemberId& target, bool force = false);
   // Makes `voters`, this member among them, the whole set. All of them must be running; the one
   // with the best log becomes leader. Entries that none of them holds are lost. It has worked once
   // the committed configuration has a greater time base, and lapses after 30 seconds otherwise.
@@ -94,10 +99,18 @@ class Node {
   // Ends the attempt. False if it may still work, since a ballot for it may be on its way.
   bool AbandonForce(uint64_t attempt);
 
+  // Lets a handover go on from its notice.
+  void EndNotice();
+  // Keeps its priority from bringing the lead back to this member for so long.
+  void WaivePriority(uint64_t ticks);
+
   Role role() const;
   Term term() const;
   const MemberId& leader() const;  // Empty if unknown.
   bool accepts_proposals() const;  // Leads, and is not handing over.
+  bool leaving() const;            // See Status::leaving.
+  bool in_notice() const;          // A handover waits for EndNotice.
+  bool serves_as_leader() const;   // Leads, and did not win with priority 0.
   // On the leader, the position of its term's first entry; otherwise 0.
   Position term_start() const;
   // Changes if the set has outdated this boot. The driver then removes the crash mark, before it

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <random>
 #include <utility>
 
@@ -20,9 +21,6 @@ inline Term FirstTermOfNextEpoch(Term term) { return Term((EpochOf(term) + 1) <<
 // How long an unanswered request waits before it is made again.
 inline constexpr uint64_t kRetryTicks = 4;
 
-// A leader asks its followers in turn, so one that defers is asked this often only if it must lead.
-inline constexpr uint32_t kHandoversToDecline = 2;
-
 // Over a tenth of a second of work.
 inline constexpr uint64_t kLongReplayEntries = 20'000;
 
@@ -34,6 +32,12 @@ struct Backoff {
   uint32_t forgiven = 0;           // The yields up to the last one that is known to have helped.
 
   uint32_t yields_in_vain() const { return yields - forgiven; }
+};
+
+// How often a member has been asked to take the lead since it last led.
+struct VainAsks {
+  uint32_t count = 0;
+  uint64_t forget_at = 0;
 };
 
 struct NodeState {
@@ -67,9 +71,11 @@ struct NodeState {
   bool replays() const {
     return applied + kLongReplayEntries <= std::min(replay_end, index().last().position);
   }
+  uint32_t yields() const { return now < backoff.defer_until ? backoff.yields : 0; }
   bool defers() const {
-    return now < backoff.defer_until || read_wait_ticks >= limits().stall_ticks || replays();
+    return yields() > 0 || read_wait_ticks >= limits().stall_ticks || replays() || store.aside;
   }
+  bool electable() const { return config().PriorityOf(self()) > 0; }
 
   Sender AsSender() const {
     const bool knows_commit = log.state().knows_commit;
@@ -115,6 +121,8 @@ struct NodeState {
   uint64_t read_wait_ticks = 0;
   StoreState store;
   Backoff backoff;
+  std::map<MemberId, VainAsks> vain_asks;
+  uint64_t steady_from = 0;  // It has been a healthy follower since then. It may be in the future.
 
   uint64_t now = 1;  // In ticks. Zero means never.
   uint64_t wall_seconds = 0;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/index_rating.h"
 #include "raft/effects.h"
 #include "raft/log_index.h"
 
@@ -20,6 +21,7 @@ struct Limits {
   uint32_t quorum_ticks = 30;     // A leader steps down after this long without a quorum.
   uint32_t stall_ticks = 40;      // A leader that is stuck this long yields to one that is not.
   uint32_t lag_ticks = 60;        // A member this far behind, or without a leader, is unhealthy.
+  uint32_t notice_ticks = 0;      // A planned handover waits at most this long for Node::EndNotice.
   size_t append_bytes = 1 << 20;  // One Append; a larger entry travels alone.
   size_t in_flight_bytes = 32 << 20;       // Sent to one follower and not yet durable there.
   size_t apply_bytes = 32 << 20;           // Handed out and not yet applied.
@@ -50,6 +52,8 @@ struct StoreState {
   Position equipped_at = kMaxPosition;
   // It is without one now.
   bool lacks_unique_index = false;
+  // It cannot read some of its data for now, so another member should lead.
+  bool aside = false;
   // The entries that wait for apply fill the log.
   bool backlogged = false;
   // A voter that has applied less is so far behind that writes may have to wait for it.

@@ -102,6 +102,7 @@ void Peer::On(const Sender& sender, HeartbeatReply& reply) {
   }
   progress_.round.Raise(reply.round, sender.verified);
   progress_.equipped_at = std::max(progress_.equipped_at, reply.equipped_at.value_or(Position()));
+  if (reply.condition) progress_.condition = *reply.condition;
   if (reply.profile) profile_ = std::move(*reply.profile);
 }
 
@@ -165,7 +166,8 @@ void Peer::SendHeartbeat(Heartbeat heartbeat, Position last_verify) {
     heartbeat.verify_nonce = progress_.nonce;
   }
   heartbeat.history_id = HistoryIdToSend(heartbeat.commit.position, /*if_unasked=*/false);
-  node_.Send(id_, heartbeat);
+  if (!heartbeat.history_id) heartbeat.line.reset();
+  node_.Send(id_, std::move(heartbeat));
 }
 
 void Peer::Flush(bool admitted) {

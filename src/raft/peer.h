@@ -44,6 +44,7 @@ struct PeerProgress {
   Position last_equipped_at = 0;
   uint64_t reports_of_lack = 0;  // In a row.
   std::optional<IndexQuestion> question;
+  Condition condition;
 };
 
 class Peer {

@@ -5,8 +5,9 @@
 namespace underway::raft {
 
 std::optional<uint64_t> ReadTickets::TakeQuestion(bool remote) {
-  const bool ask =
-      remote && !questions_.empty() ? node_.now - questions_.back().asked >= kRetryTicks : wanted_;
+  const bool hurried = std::exchange(hurried_, false) && wanted_;
+  const bool awaits_answer = remote && !questions_.empty() && !hurried;
+  const bool ask = awaits_answer ? node_.now - questions_.back().asked >= kRetryTicks : wanted_;
   if (!ask) return std::nullopt;
   questions_.push_back({open_ticket_, node_.now, std::exchange(wanted_, false)});
   return id_base_ + open_ticket_++;

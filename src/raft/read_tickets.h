@@ -20,8 +20,10 @@ class ReadTickets {
     return open_ticket_;
   }
   // The id to put to the leader now, if any. A `remote` leader is asked one question at a time,
-  // unless the answer is overdue.
+  // unless the answer is overdue or the reads are hurried.
   std::optional<uint64_t> TakeQuestion(bool remote);
+  bool queued() const { return wanted_; }
+  void Hurry() { hurried_ = true; }
   void OnAnswer(uint64_t id, Position position);
   void FailOverdue();
   void FailAll();
@@ -39,6 +41,7 @@ class ReadTickets {
   const uint64_t id_base_;
   uint64_t open_ticket_ = 1;
   bool wanted_ = false;
+  bool hurried_ = false;
   std::deque<Question> questions_;  // Consecutive tickets. The first has reads.
 };
 

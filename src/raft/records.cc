@@ -1,4 +1,6 @@
 // The stored forms of this module's records. Each begins with a version byte.
+#include <bit>
+
 #include "raft/coding.h"
 #include "raft/effects.h"
 #include "raft/log_index.h"
@@ -14,6 +16,26 @@ Reader OpenRecord(std::string_view bytes, std::string_view what) {
   Reader in(bytes);
   ExpectVersion(in, kRecordVersion, what);
   return in;
+}
+
+void PutPlacement(std::string& out, const Placement& placement) {
+  PutFixed(out, std::bit_cast<uint64_t>(placement.priority));
+  PutVarint(out, placement.hidden);
+  PutVarint(out, placement.tags.size());
+  for (const auto& [name, value] : placement.tags) {
+    PutBytes(out, name);
+    PutBytes(out, value);
+  }
+}
+
+Placement ReadPlacement(Reader& in) {
+  Placement placement{.priority = std::bit_cast<double>(in.Fixed<uint64_t>()),
+                      .hidden = in.Varint() != 0};
+  for (uint64_t left = in.Varint(); left > 0; --left) {
+    const std::string_view name = in.Bytes();
+    placement.tags.emplace(name, in.Bytes());
+  }
+  return placement;
 }
 
 }  // namespace
@@ -46,6 +68,7 @@ std::string EncodeConfig(const Config& config) {
   PutFixed(out, config.base_id);
   PutFixed(out, config.history_id);
   PutFixed(out, config.force_id);
+  for (const ConfigMember& member : config.members) PutPlacement(out, member.placement);
   return out;
 }
 
@@ -64,6 +87,8 @@ Config DecodeConfig(std::string_view bytes) {
   if (!in.done()) config.base_id = in.Fixed<uint64_t>();
   if (!in.done()) config.history_id = in.Fixed<uint64_t>();
   if (!in.done()) config.force_id = in.Fixed<uint64_t>();
+  if (in.done()) return config;
+  for (ConfigMember& member : config.members) member.placement = ReadPlacement(in);
   return config;
 }
 

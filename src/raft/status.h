@@ -66,7 +66,6 @@ struct Status {
   bool installing = false;
   bool leaving = false;  // A leader that has given notice of a handover.
   Health health = Health::kCatchingUp;
-  uint32_t yields = 0;  // How often it has led and got stuck, while it avoids leading for that.
   LogPoint last;
   Position durable = 0;
   Position commit = 0;

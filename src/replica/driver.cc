@@ -11,14 +11,13 @@
 namespace underway::replica {
 namespace {
 
-// The first byte of a message on the control and entries lanes. An unknown one is skipped.
-// The transport keeps kPackedTag for itself, and release 0.5.2 also sends 3.
-enum class Topic : uint8_t { kConsensus = 0, kGossip = 1, kRoster = 2 };
-
 constexpr uint64_t kGossipTicks = 4;
 constexpr int64_t kLeastEntriesToRest = 16;
 constexpr std::chrono::microseconds kRestPerEntry{4};
 constexpr std::chrono::microseconds kLongestRest{750};
+// Longer than a round trip within a zone, where reads do better to share a round.
+constexpr std::chrono::milliseconds kLongestReadQueue{2};
+constexpr std::chrono::milliseconds kNoticePoll{1};
 
 constexpr size_t kSmallMessageBytes = 256;
 
@@ -35,6 +34,7 @@ raft::Options NodeOptions(const Options& options, StateMachine& machine) {
                      .seeds = options.members,
                      .storage_format = static_cast<uint32_t>(options.newest_format),
                      .random_seed = RandomNonzero(),
+                     .limits = {.notice_ticks = HandoverNotice::kLongest / raft::kTickInterval},
                      .set_version = options.set_version,
                      .least_set_version = machine.LeastSetVersion()};
   if (machine.AppliedHistory().id != 0) {
@@ -67,7 +67,7 @@ Driver::Driver(Options options, StateMachine& machine)
       handshake_(options_, threads_),
       transport_(
           handshake_, threads_,
-          {.received = [this](auto& from, const auto& frame) { Receive(from, frame); },
+          {.received = [this](auto& from, const auto& frame) { relay_.Receive(from, frame); },
            .entries_lost =
                [this](const MemberId& peer) {
                  node_.Tell([&](raft::Node& node) { node.OnAppendsLost(peer); });
@@ -76,8 +76,13 @@ Driver::Driver(Options options, StateMachine& machine)
                [this](const MemberId& peer) {
                  node_.Use([&](raft::Node& node) { node.OnPeerClosed(peer); });
                },
+           .refused =
+               [this](const MemberId& peer) {
+                 node_.Tell([&](raft::Node& node) { node.OnPeerRefused(peer); });
+               },
            .copy_requested =
                [this](const Channel& channel) { ServeCopies(channel, checkpoints_, resources_); }}),
+      relay_(options_.self, transport_, std::bind_front(&Driver::Receive, this)),
       node_(NodeOptions(options_, machine), recovery_.node, transport_),
       writer_(std::move(recovery_.log), mark_,
               {.persisted =
@@ -141,12 +146,32 @@ void Driver::Run() {
       LookAtIndexes();  // Catching up need not wait for a tick.
       node_.Use([&](raft::Node& node) { node.OnStoreState(store_); });
     }
+    if (goals_.has_new()) goals_.Pursue(node_);
     write_concerns_.Pursue(node_);
     CarryOutEffects();
     transport_.Flush();
     Rest();
-    transport_.Poll(next_tick);
+    transport_.Poll(std::min(next_tick, KeepShortTimers()));
   }
+}
+
+// The node counts only ticks, which are too coarse for these.
+Deadline Driver::KeepShortTimers() {
+  if (!view_.leaving) notice_.Reset();
+  if (!view_.reads_queued) hurry_reads_at_ = kNoDeadline;
+  if (!view_.in_notice && !view_.reads_queued) return kNoDeadline;
+  const Clock::time_point now = Clock::now();
+  if (view_.in_notice && notice_.TryToEnd(now)) {
+    node_.Use([](raft::Node& node) { node.EndNotice(); });
+    return now;
+  }
+  if (now >= hurry_reads_at_) {
+    node_.Use([](raft::Node& node) { node.HurryReads(); });
+    hurry_reads_at_ = kNoDeadline;
+    return now;
+  }
+  if (view_.reads_queued) hurry_reads_at_ = std::min(hurry_reads_at_, now + kLongestReadQueue);
+  return view_.in_notice ? now + kNoticePoll : hurry_reads_at_;
 }
 
 // A round costs every member a message, a sync and an apply step, however little it carries. So a
@@ -171,6 +196,7 @@ void Driver::Tick() {
   store_.has_unique_indexes = machine.RefusesDuplicates();
   store_.unique_since = machine.UniqueSince();
   store_.backlogged = retention_.Backlogged();
+  store_.aside = tracker_.aside();
   // A force must put the cluster time past the last one given out, even if the clocks are behind
   // it.
   const uint64_t given = time_base_ != 0 ? machine.stamps().ClusterTime(waits_.applied()) : 0;
@@ -188,20 +214,19 @@ void Driver::Tick() {
   waits_.Expire(Clock::now());
   goals_.Pursue(node_);
   metrics::apply_lag_micros.Set(apply_.Lag() / std::chrono::microseconds(1));
+  relay_.Tick();
   if (ticks_++ % kGossipTicks == 0) Publish();
 }
 
-void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
-  Reader reader(frame.bytes());
-  const auto topic = reader.Fixed<Topic>();
+void Driver::Receive(const MemberId& from, Topic topic, const raft::Payload& body) {
   if (topic == Topic::kGossip) {
-    tracker_.OnGossip(from, reader.rest());
+    tracker_.OnGossip(from, body.bytes());
   } else if (topic == Topic::kRoster) {
     // Another set learns that this address is no longer its member's.
-    if (tracker_.IsOtherSet(namesakes_.OnRoster(from, reader.rest()))) Gossip(from);
+    if (tracker_.IsOtherSet(namesakes_.OnRoster(from, body.bytes()))) Gossip(from);
   }
   if (topic != Topic::kConsensus || tracker_.IsTooOld(from)) return;
-  raft::Message message = raft::DecodeMessage(frame.Share(reader.rest()));
+  raft::Message message = raft::DecodeMessage(body);
   // The leader takes them for lost, and sends them again.
   const auto* append = std::get_if<raft::Append>(&message.body);
   if (append != nullptr && !append->entries.empty() && !retention_.TakesEntries()) return;
@@ -228,10 +253,8 @@ void Driver::Receive(const MemberId& from, const raft::Payload& frame) {
 }
 
 void Driver::Gossip(const MemberId& to) {
-  transport_.Send(to, Lane::kControl, kSmallMessageBytes, [this](std::string& out) {
-    PutFixed(out, Topic::kGossip);
-    tracker_.PutGossip(out);
-  });
+  relay_.Send(to, Topic::kGossip, Lane::kControl, kSmallMessageBytes,
+              [this](std::string& out) { tracker_.PutGossip(out); });
 }
 
 Driver::NodeView Driver::Observe(raft::Node& node) {
@@ -244,13 +267,16 @@ Driver::NodeView Driver::Observe(raft::Node& node) {
   replay_to_ = std::min(replay_to_, node.log().last().position);
   return {
       .led_term = led_term,
-      .writable_term = applied_ >= node.term_start() ? led_term : 0,
+      .writable_term = applied_ >= node.term_start() && node.serves_as_leader() ? led_term : 0,
       .readable = applied_ >= replay_to_ && node.readable(),
       .nonce = node.nonce(),
       .verified = node.verified(),
       .commit = node.commit(),
       .durable_commit = node.durable_commit(),
-      .in_flight = static_cast<int64_t>(led_term != 0 ? node.log().last().position - applied_ : 0)};
+      .in_flight = static_cast<int64_t>(led_term != 0 ? node.log().last().position - applied_ : 0),
+      .leaving = node.leaving(),
+      .in_notice = node.in_notice(),
+      .reads_queued = node.reads_queued()};
 }
 
 void Driver::Adopt(const NodeView& now) {
@@ -308,11 +334,10 @@ void Driver::CarryOutEffects() {
     if (tracker_.IsTooOld(outgoing.to)) continue;
     const Lane lane = raft::IsBulk(outgoing.message) ? Lane::kEntries : Lane::kControl;
     const size_t bytes = RoughBytes(outgoing.message);
-    transport_.Send(outgoing.to, lane, bytes,
-                    [message = std::move(outgoing.message)](std::string& out) {
-                      PutFixed(out, Topic::kConsensus);
-                      raft::EncodeMessage(message, out);
-                    });
+    relay_.Send(outgoing.to, Topic::kConsensus, lane, bytes,
+                [message = std::move(outgoing.message)](std::string& out) {
+                  raft::EncodeMessage(message, out);
+                });
   }
   for (const raft::LoadRequest& load : effects_.loads) loader_.Post([this, load] { Load(load); });
   for (const raft::ReadResult& result : effects_.reads) reads_.Settle(result);
@@ -340,41 +365,6 @@ bool Driver::MajorityLags(const raft::Status& status) const {
   std::ranges::sort(applied, std::greater());
   const Position majority = applied[applied.size() / 2];
   return majority != 0 && writer_.log()->BytesAfter(majority) > options_.majority_lag_bytes;
-}
-
-// Consensus sees nothing wrong: writes are refused and no entry waits, or entries keep arriving.
-void Driver::YieldToBetterLeader() {
-  const std::set<MemberId> late = [&] {
-    const std::lock_guard lock(late_mutex_);
-    return late_;
-  }();
-  const auto needs_copy = [&](const MemberStatus& member) {
-    return member.durable < writer_.log()->index().base().position;
-  };
-  const auto far_behind = [&](const MemberStatus& member) {
-    return member.durable < store_.recent_from || needs_copy(member);
-  };
-  const auto lags = [&](const MemberStatus& member) {
-    return writer_.log()->BytesAfter(member.applied) > options_.majority_lag_bytes;
-  };
-  const Arrears arrears{far_behind, lags, needs_copy};
-  const Status status = tracker_.status();
-  if (const auto better = lagging_majority_.Look(status, ticks_, majority_lags_, arrears)) {
-    YieldTo(*better, "lags");
-  }
-  if (const auto faster = slow_majority_.Look(status, ticks_, arrears, late)) {
-    YieldTo(*faster, "is slow");
-  }
-}
-
-void Driver::YieldTo(const MemberId& successor, std::string_view trouble) {
-  try {
-    node_.Tell([&](raft::Node& node) { node.YieldTo(successor); });
-    LogWarning("this leader hands over, because its majority {} and {} reaches others", trouble,
-               successor);
-  } catch (const Error& error) {
-    LogInfo("this leader cannot hand over to {}: {}", successor, error.what());
-  }
 }
 
 // An unhealthy member still answers those who ask it directly, unless they would have to wait.
@@ -416,22 +406,21 @@ void Driver::Publish() {
   if (trouble.empty()) trouble = restored_store_.Note(status);
   CatchUp::Failures failures = catch_up_.failures();
   tracker_.NoteFailedCopies(failures.count, std::move(failures.last));
-  tracker_.ReportSyncTime(writer_.SyncTime());
+  tracker_.NoteCopy(resources_.copy_bytes, resources_.copy_bytes_left);
   tracker_.Update(status, state, resources_.spooled, trouble);
   store_.joiners_without_room = JoinersWithoutRoom(tracker_.status().members);
+  relay_.SetMembers(status.config.members);
   if (ticks_ == 0) return;
-  YieldToBetterLeader();
   if (const uint64_t set_id = status.config.set_id;
       status.config_committed && std::exchange(saved_set_id_, set_id) != set_id) {
     threads_.Spawn("lineage", [this, set_id] { lineage_.Save(set_id); });
   }
   std::string roster;
-  PutFixed(roster, Topic::kRoster);
   Namesakes::PutRoster(roster, status.config);
   for (const raft::ConfigMember& member : status.config.members) {
     if (member.id == options_.self) continue;
-    transport_.Send(member.id, Lane::kControl, roster.size(),
-                    [roster](std::string& out) { out += roster; });
+    relay_.Send(member.id, Topic::kRoster, Lane::kControl, roster.size(),
+                [roster](std::string& out) { out += roster; });
     Gossip(member.id);
   }
 }

@@ -10,15 +10,17 @@
 #include <thread>
 
 #include "base/pool.h"
-#include "replica/better_leader.h"
 #include "replica/copy/catch_up.h"
 #include "replica/force_veto.h"
 #include "replica/goals.h"
+#include "replica/handover_notice.h"
 #include "replica/history_reader.h"
 #include "replica/leader_reads.h"
 #include "replica/lineage.h"
 #include "replica/lost_writes.h"
+#include "replica/membership_goal.h"
 #include "replica/namesakes.h"
+#include "replica/peer/relay.h"
 #include "replica/recovery.h"
 #include "replica/replica.h"
 #include "replica/restored_store.h"
@@ -48,13 +50,18 @@ class Driver {
     Position commit = 0;
     Position durable_commit = 0;
     int64_t in_flight = 0;  // Entries that this leader has logged and not applied.
+    bool leaving = false;
+    bool in_notice = false;
+    bool reads_queued = false;
   };
 
   void Run();
+  // Returns when to look again.
+  Deadline KeepShortTimers();
   void Rest() const;
   void LookAtIndexes();
   void Tick();
-  void Receive(const MemberId& from, const raft::Payload& frame);
+  void Receive(const MemberId& from, Topic topic, const raft::Payload& body);
   void Gossip(const MemberId& to);
   void CarryOutEffects();
   NodeView Observe(raft::Node& node);
@@ -67,8 +74,6 @@ class Driver {
   void OnApplied(std::span<const raft::Entry> entries);
   void OnInstalled(raft::LogIndex log, Position applied);
   bool MajorityLags(const raft::Status& status) const;
-  void YieldToBetterLeader();
-  void YieldTo(const MemberId& successor, std::string_view trouble);
 
   const Options options_;
   log::Mark mark_;
@@ -78,6 +83,7 @@ class Driver {
   TaskThreads threads_;
   Handshake handshake_;
   Transport transport_;
+  Relay relay_;
   SharedNode node_;
   log::Writer writer_;
   ApplyThread apply_;
@@ -94,8 +100,7 @@ class Driver {
   HistoryReader history_reader_{resources_, handshake_, tracker_};
   std::mutex on_note_mutex_;
   std::vector<std::function<void(const MemberId&, std::string_view)>> on_note_;
-  std::mutex late_mutex_;
-  std::set<MemberId> late_;
+  HandoverNotice notice_;
 
   // The consensus thread's own.
   raft::Effects effects_;
@@ -104,8 +109,7 @@ class Driver {
   Position led_commit_ = 0;  // The commit position when this member was last seen leading.
   bool withdrawn_ = false;   // A follower that clients should leave.
   uint64_t ticks_ = 0;
-  LaggingMajorityWatch lagging_majority_;
-  SlowMajorityWatch slow_majority_;
+  Deadline hurry_reads_at_ = kNoDeadline;
   uint64_t leaders_set_id_ = 0;
   uint64_t saved_set_id_ = lineage_.saved_set_id();
   Namesakes namesakes_{options_};
@@ -117,7 +121,7 @@ class Driver {
   // Before it first reads, a member applies the log that came with its store.
   Position replay_to_ = 0;
   Term proposing_term_ = 0;
-  std::vector<MemberId> wanted_members_;  // By the newest request.
+  WantedMembers wanted_members_;  // By the newest request.
 
   std::atomic<uint64_t> nonce_;
   std::atomic<Term> writable_term_;

@@ -1,6 +1,7 @@
 // An operator's requests, which take many steps of consensus each.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <vector>
@@ -20,9 +21,6 @@ using StatusSource = std::function<Status()>;
 Goal StepDownGoal(MemberId target, StepDownMode mode);
 // Ends once `members` have applied `position`, or fails at `deadline` or on losing the lead.
 Goal AppliedGoal(size_t members, Position position, Deadline deadline);
-// Fails unless `version` is past the configuration's. All such goals of a node share `newest`.
-Goal MembershipGoal(std::vector<MemberId> members, uint64_t version, std::vector<MemberId>& newest,
-                    StatusSource gossip);
 // Fails once `patience` has passed with no survivor copying the new leader.
 Goal ForceGoal(std::vector<MemberId> members, StatusSource gossip,
                Clock::duration patience = std::chrono::seconds(35));
@@ -32,6 +30,7 @@ class Goals {
  public:
   void Add(Goal goal, Done done);
   void Pursue(SharedNode& node);
+  bool has_new() const { return has_new_; }  // That Pursue has not seen.
   // Fails every goal, and every later one. No Pursue may be running.
   void Stop();
 
@@ -41,6 +40,9 @@ class Goals {
     Done done;
   };
 
+  void Keep(Pending pending);
+
+  std::atomic<bool> has_new_ = false;
   std::mutex mutex_;
   std::vector<Pending> pending_;
   bool stopped_ = false;

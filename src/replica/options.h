@@ -19,7 +19,6 @@ namespace underway::replica {
 
 enum class StepDownMode : uint8_t {
   kIfReplaced,
-  kWithNotice,  // The same, after telling drivers.
   kForced,      // It steps down even without a successor, and that is success.
   kBeforeStop,  // It has no more writes to take, so it goes on trying for longer.
 };

@@ -49,9 +49,10 @@ void Replica::ReportUnhealthy(bool unhealthy) { driver_->tracker_.ReportUnhealth
 
 void Replica::ReportSwamped(bool swamped) { driver_->tracker_.ReportSwamped(swamped); }
 
-void Replica::ReportLate(std::set<MemberId> members) {
-  const std::lock_guard lock(driver_->late_mutex_);
-  driver_->late_ = std::move(members);
+void Replica::StepAside(std::string reason) { driver_->tracker_.ReportAside(std::move(reason)); }
+
+void Replica::ReportIndexes(Term term, IndexRatings indexes) {
+  driver_->node_.Use([&](raft::Node& node) { node.OnIndexes(term, std::move(indexes)); });
 }
 
 Term Replica::WritableTerm() const { return driver_->writable_term_; }
@@ -155,9 +156,17 @@ void Replica::OnStatusChange(std::function<void()> listener) {
 
 void Replica::StepDown(std::optional<MemberId> target, Done done, StepDownMode mode) {
   driver_->goals_.Add(StepDownGoal(std::move(target).value_or(""), mode), std::move(done));
+  driver_->transport_.Wake();
 }
 
-void Replica::ChangeMembership(std::vector<MemberId> members, Done done, uint64_t version) {
+void Replica::WaivePriority(std::chrono::seconds time) {
+  driver_->node_.Use([&](raft::Node& node) { node.WaivePriority(time / raft::kTickInterval); });
+}
+
+HandoverNotice& Replica::handover_notice() { return driver_->notice_; }
+
+void Replica::ChangeMembership(std::vector<raft::ConfigMember> members, Done done,
+                               uint64_t version) {
   driver_->goals_.Add(MembershipGoal(std::move(members), version, driver_->wanted_members_,
                                      [this] { return driver_->tracker_.status(); }),
                       std::move(done));

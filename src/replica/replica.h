@@ -10,17 +10,18 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/error.h"
+#include "base/index_rating.h"
 #include "base/set_version.h"
 #include "base/stamp.h"
 #include "base/types.h"
 #include "raft/entry.h"
 #include "replica/copy/manifest.h"
+#include "replica/handover_notice.h"
 #include "replica/majority_clock.h"
 #include "replica/options.h"
 #include "replica/state_machine.h"
@@ -121,21 +122,27 @@ class Replica {
   void ReportUnhealthy(bool unhealthy);
   // The same, because it lacks an index and cannot keep up with its reads.
   void ReportSwamped(bool swamped);
-  // The members that lack an index, and so would pass the lead on. A slow majority is no reason to
-  // hand over to them.
-  void ReportLate(std::set<MemberId> members);
+  // The same, until it is called with no reason. A leader hands over, and this member is elected
+  // only if no other can be.
+  void StepAside(std::string reason);
+  // On the leader of `term`, which hands over to a member that has more. See raft/fitness.h.
+  void ReportIndexes(Term term, IndexRatings indexes);
   // Calls `listener` after each change of state, term, leader, WritableTerm or membership, on a
   // replica thread. It may be added at any time, and must stay callable until Stop returns.
   void OnStatusChange(std::function<void()> listener);
 
-  // Hands leadership to `target`, or to the member that is furthest on. Succeeds once another
+  // Hands leadership to `target`, or to the fittest member. Succeeds once another
   // member leads, and fails within seconds if none does.
   void StepDown(std::optional<MemberId> target, Done done,
                 StepDownMode mode = StepDownMode::kIfReplaced);
-  // On the leader: makes `members` the voters, one change at a time. New members first catch up as
+  // Keeps its priority from bringing the lead back to this member for so long.
+  void WaivePriority(std::chrono::seconds time);
+  HandoverNotice& handover_notice();
+  // On the leader: makes `members` the set, one change at a time. New voters first catch up as
   // learners. Succeeds once the last change has committed. Asking again continues the work.
   // It fails if the configuration has reached `version`, or a later request contradicts it.
-  void ChangeMembership(std::vector<MemberId> members, Done done, uint64_t version = UINT64_MAX);
+  void ChangeMembership(std::vector<raft::ConfigMember> members, Done done,
+                        uint64_t version = UINT64_MAX);
   // On a survivor of a set that has lost its majority: makes `members`, which include this one, the
   // whole set. Acknowledged writes that none of them holds are lost.
   void Force(std::vector<MemberId> members, Done done);

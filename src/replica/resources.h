@@ -25,6 +25,9 @@ struct Resources {
   std::mutex storage_mutex;
   // Where the log of the latest copy ends. The others keep what follows.
   std::atomic<Position> spooled;
+  // The size of that copy's store, and how much of it is still to be fetched.
+  std::atomic<uint64_t> copy_bytes;
+  std::atomic<uint64_t> copy_bytes_left;
   // The log is to begin after this, since a segment up to there is damaged.
   std::atomic<Position> damaged_through;
   log::History history{directory.history, *writer.log(),

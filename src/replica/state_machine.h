@@ -57,6 +57,9 @@ class StateMachine {
   // Applies consecutive entries, and returns once readers see them all. The apply thread.
   virtual void Apply(std::span<const Committed> entries) = 0;
 
+  // Whether this member would be the first to stand if the leader were lost. Any thread.
+  virtual void SetNextToLead(bool /*next*/) {}
+
   // Creates `directory`, a consistent copy made of hard links, and returns its position. Any
   // thread.
   virtual Position Checkpoint(const std::filesystem::path& directory) = 0;

@@ -1,13 +1,13 @@
 // What one member knows of its set. For display and routing: no promise depends on it.
 #pragma once
 
-#include <chrono>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/types.h"
+#include "raft/config.h"
 
 namespace underway::replica {
 
@@ -23,18 +23,9 @@ enum class State : uint8_t {
 // "PRIMARY", "SECONDARY" and so on, as replSetGetStatus spells them.
 std::string_view StateName(State state);
 
-// What one member passes on of another that it hears, for a leader that does not.
-struct Hearsay {
-  MemberId id;
-  State state = State::kUnknown;
-  Position durable = 0;
-  std::chrono::milliseconds sync_time{};  // 0 if untold.
-  Position applied = 0;
-};
-
 struct MemberStatus {
   MemberId id;
-  bool voter = true;       // False while a new member catches up.
+  bool voter = true;       // False while a new member catches up, and for a learner.
   bool reachable = false;  // Heard from within the last two seconds. Always true of this member.
   bool stranger = false;   // A member of another set was the last to run at its address.
   State state = State::kUnknown;
@@ -51,15 +42,22 @@ struct MemberStatus {
   // says, that may be any. A stale value is safe, since no new such copy is made.
   uint64_t last_unbounded_copy = UINT64_MAX;
   std::vector<MemberId> unheard;  // By another member, as it last said.
-  // See log::Writer::SyncTime. Empty until it is heard from.
-  std::optional<std::chrono::milliseconds> sync_time;
   // Of its log's last entry, or if that is fresh, of its store's. 0 if unknown.
   Term last_term = 0;
   uint64_t data_set_id = 0;  // The set of its log, or if that is fresh, of its store. 0 if unknown.
-  uint64_t failed_copies = 0;  // Its tries to copy a store that have failed since it started.
-  std::vector<Hearsay> hearsay;
+  uint64_t failed_copies = 0;     // Its tries to copy a store that have failed since it started.
   std::string release;            // Of its binary. Empty if never heard from.
   uint64_t store_history_id = 0;  // As its store was at start.
+  bool learner = false;           // It is meant to have no vote.
+  raft::Placement placement;
+};
+
+struct CatchUpProgress {
+  enum class Phase : uint8_t { kCopying, kApplying };
+
+  Phase phase = Phase::kCopying;
+  int percent = 0;
+  std::optional<double> seconds_left;  // Of this phase. Empty while it makes no headway.
 };
 
 struct Status {
@@ -70,7 +68,6 @@ struct Status {
   State state = State::kRecovering;
   bool healthy = false;  // A secondary, or a primary whose writes commit.
   bool leaving = false;  // A primary that is about to hand over, so drivers should wait.
-  uint32_t yields = 0;   // As in raft::Status.
   Term term = 0;
   MemberId leader;              // Empty if unknown.
   uint64_t config_version = 0;  // Rises with each change of membership.
@@ -81,6 +78,7 @@ struct Status {
   std::vector<MemberStatus> members;  // The configuration, this member included if it belongs.
   std::vector<MemberId> waiting_for;  // Without a quorum: the members whose return would give one.
   std::string note;                   // For an operator: why this member does not serve, or empty.
+  std::optional<CatchUpProgress> catch_up;  // While this member copies, recovers or joins.
 };
 
 }  // namespace underway::replica

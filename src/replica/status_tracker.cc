@@ -46,16 +46,14 @@ MemberStatus ReadGossip(Reader& reader, int64_t& wall_ms) {
   wall_ms = reader.Fixed<int64_t>();
   member.clock_ahead_ms = wall_ms - WallMillis();
   member.last_unbounded_copy = reader.Varint();
-  member.sync_time.emplace(reader.Varint());
+  reader.Varint();
   member.last_term = Term(reader.Varint());
   member.data_set_id = reader.Fixed<uint64_t>();
   member.failed_copies = reader.Varint();
   for (uint64_t left = reader.Varint(); left > 0; --left) {
-    member.hearsay.push_back({.id = MemberId(reader.Bytes()),
-                              .state = reader.Fixed<State>(),
-                              .durable = Position(reader.Varint()),
-                              .sync_time = std::chrono::milliseconds(reader.Varint()),
-                              .applied = Position(reader.Varint())});
+    reader.Bytes();  // What release 0.5.2 passes on of other members.
+    reader.Fixed<State>();
+    for (int field = 0; field < 3; ++field) reader.Varint();
   }
   member.release = reader.done() ? kOldestPeerRelease : reader.Bytes();
   if (!reader.done()) member.store_history_id = reader.Fixed<uint64_t>();
@@ -94,6 +92,16 @@ void StatusTracker::Listen(std::function<void()> listener) {
   listeners_.push_back(std::move(listener));
 }
 
+void StatusTracker::ReportAside(std::string reason) {
+  const std::lock_guard lock(mutex_);
+  aside_reason_ = std::move(reason);
+}
+
+std::string StatusTracker::AsideReason() const {
+  const std::lock_guard lock(mutex_);
+  return aside_reason_;
+}
+
 void StatusTracker::PutGossip(std::string& out) const {
   PutFixed(out, own_.set_id);
   PutFixed(out, own_.member.state);
@@ -111,19 +119,11 @@ void StatusTracker::PutGossip(std::string& out) const {
             own_.member.short_of_space * kShortBit | own_.member.needs_standstill * kStandstillBit);
   PutFixed(out, WallMillis());
   PutVarint(out, own_.member.last_unbounded_copy);
-  PutVarint(out, sync_time_.load().count());
+  PutVarint(out, 0);  // Only release 0.5.2 reads it.
   PutVarint(out, own_.member.last_term.number());
   PutFixed(out, own_.member.data_set_id);
   PutVarint(out, own_.member.failed_copies);
-  PutVarint(out, std::ranges::count(status_.members, true, &MemberStatus::reachable));
-  for (const MemberStatus& member : status_.members) {
-    if (!member.reachable) continue;
-    PutBytes(out, member.id);
-    PutFixed(out, member.state);
-    PutVarint(out, member.durable.number());
-    PutVarint(out, member.sync_time ? member.sync_time->count() : 0);
-    PutVarint(out, member.applied.number());
-  }
+  PutVarint(out, 0);  // Likewise.
   PutBytes(out, own_.member.release);
   PutFixed(out, own_.member.store_history_id);
 }
@@ -183,6 +183,8 @@ MemberStatus StatusTracker::Describe(const raft::ConfigMember& member) const {
   MemberStatus status = heard.member;
   status.id = member.id;
   status.voter = member.voting == raft::VotingRole::kVoter;
+  status.learner = member.voting == raft::VotingRole::kLearner;
+  status.placement = member.placement;
   const bool lately = own_.when - heard.when < kGossipTimeout;
   // A set with another key sends no gossip.
   status.stranger = IsOtherSet(heard.set_id) || (!lately && transport_.HasOtherKey(member.id));
@@ -218,6 +220,22 @@ std::string StatusTracker::Explain(const raft::Status& node, State state) const 
   return std::string(replaying ? "replaying the log" : raft::Describe(node.health));
 }
 
+std::optional<CatchUpProgress> StatusTracker::CountDown(const Status& status) {
+  using Phase = CatchUpProgress::Phase;
+  if (status.state == State::kCopying && copy_bytes_ > 0) {
+    return countdown_.Update(Phase::kCopying, copy_bytes_left_, copy_bytes_, own_.when);
+  }
+  const auto self = std::ranges::find(status.members, status.self, &MemberStatus::id);
+  const bool joins = self != status.members.end() && !self->voter && !self->learner;
+  const MemberStatus* leader = LastGossip(status.leader);
+  if ((status.state == State::kRecovering || (joins && status.state == State::kSecondary)) &&
+      leader != nullptr && leader->applied > status.applied) {
+    return countdown_.Update(Phase::kApplying, leader->applied - status.applied, 0, own_.when);
+  }
+  countdown_.Reset();
+  return std::nullopt;
+}
+
 // A note is logged only once it has lasted: every election passes through several.
 void StatusTracker::Log(const Status& next, bool changed) {
   if (changed) {
@@ -233,12 +251,16 @@ void StatusTracker::Log(const Status& next, bool changed) {
 
 void StatusTracker::Update(const raft::Status& node, State state, Position spooled,
                            std::string_view trouble) {
+  const std::string aside = AsideReason();
   if (unhealthy_ && state == State::kSecondary) {
     state = State::kRecovering;
     trouble = "its store is damaged";
   } else if (state == State::kSecondary && IsDeafToUs(node.leader)) {
     state = State::kRecovering;
     trouble = "the leader does not hear it";
+  } else if (!aside.empty() && state == State::kSecondary) {
+    state = State::kRecovering;
+    trouble = aside;
   } else if (swamped_ && state == State::kSecondary) {
     state = State::kRecovering;
     trouble = "it lacks an index, and cannot keep up with its reads";
@@ -254,7 +276,6 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
                  .needs_standstill = needs_standstill_,
                  .newest_format = options_.newest_format,
                  .last_unbounded_copy = last_unbounded_copy_,
-                 .sync_time = sync_time_.load(),
                  .last_term = node.last.term != 0 ? node.last.term : store_history_.term,
                  .data_set_id = node.last.term != 0 ? node.config.set_id : store_history_.set_id,
                  .failed_copies = failed_copies_,
@@ -269,7 +290,6 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
               .healthy = (state == State::kPrimary || state == State::kSecondary) &&
                          node.health != raft::Health::kStalled,
               .leaving = node.leaving,
-              .yields = node.yields,
               .term = node.term,
               .leader = node.leader,
               .config_version = node.config.version,
@@ -283,6 +303,7 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
   for (const raft::ConfigMember& member : node.config.members) {
     next.members.push_back(Describe(member));
   }
+  next.catch_up = CountDown(next);
   std::vector<MemberId> other_voters = node.config.Voters();
   std::erase(other_voters, options_.self);
   clock_.SetVoters(std::move(other_voters));

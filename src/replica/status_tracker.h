@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "raft/status.h"
+#include "replica/countdown.h"
 #include "replica/majority_clock.h"
 #include "replica/options.h"
 #include "replica/peer/transport.h"
@@ -31,7 +32,8 @@ class StatusTracker {
   void ReportShortOfSpace(bool is_short) { short_of_space_ = is_short; }
   void ReportLastUnboundedCopy(uint64_t collection) { last_unbounded_copy_ = collection; }
   void ReportNeedsStandstill(bool needs) { needs_standstill_ = needs; }
-  void ReportSyncTime(std::chrono::milliseconds time) { sync_time_ = time; }
+  void ReportAside(std::string reason);
+  bool aside() const { return !AsideReason().empty(); }
   // As at start. It is told while the log has no entry. Before the consensus thread runs.
   void NoteStoreHistory(const History& history) { store_history_ = history; }
   // See SetIsFull. Any thread.
@@ -41,6 +43,10 @@ class StatusTracker {
   void NoteFailedCopies(uint64_t count, std::string last) {
     failed_copies_ = count;
     copy_failure_ = std::move(last);
+  }
+  void NoteCopy(uint64_t bytes, uint64_t bytes_left) {
+    copy_bytes_ = bytes;
+    copy_bytes_left_ = bytes_left;
   }
   // `trouble` is what the node cannot know, such as a full disk. Empty if there is none.
   void Update(const raft::Status& node, State state, Position spooled, std::string_view trouble);
@@ -63,10 +69,12 @@ class StatusTracker {
     bool too_old = false;
   };
 
+  std::string AsideReason() const;
   const Heard* HeardLately(const MemberId& member) const;
   MemberStatus Describe(const raft::ConfigMember& member) const;
   bool IsDeafToUs(const MemberId& member) const;
   std::string Explain(const raft::Status& node, State state) const;
+  std::optional<CatchUpProgress> CountDown(const Status& status);
   void Log(const Status& next, bool changed);
 
   const Options& options_;
@@ -77,18 +85,21 @@ class StatusTracker {
   std::map<MemberId, Heard> heard_;
   uint64_t failed_copies_ = 0;
   std::string copy_failure_;
+  uint64_t copy_bytes_ = 0;
+  uint64_t copy_bytes_left_ = 0;
+  Countdown countdown_;
   History store_history_;
   std::atomic<bool> unhealthy_ = false;
   std::atomic<bool> swamped_ = false;
   std::atomic<bool> short_of_space_ = false;
   std::atomic<bool> needs_standstill_ = false;
   std::atomic<bool> set_is_full_ = false;
-  std::atomic<std::chrono::milliseconds> sync_time_{};
   std::atomic<uint64_t> last_unbounded_copy_ = UINT64_MAX;
 
   mutable std::mutex mutex_;
   Status status_;  // The consensus thread reads it without the lock.
   std::vector<std::function<void()>> listeners_;
+  std::string aside_reason_;
 };
 
 }  // namespace underway::replica

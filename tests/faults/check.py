@@ -258,6 +258,8 @@ class History:
         self.counts["members removed and added again"] = len(self.events["membership"])
         self.counts["builds ordered one right after another"] = len(self.events["short build"])
         self.counts["stores copied"] = len(self.events["install"])
+        self.counts["leaders left with one bridge"] = len(self.events["bridge"])
+        self.counts["changes of priorities and votes"] = len(self.events["placement"])
         self.counts["copies struck at both ends"] = len(self.events["struck copy"])
         for upgrade in self.events["upgrade"]:
             self.counts["members upgraded"] += 1

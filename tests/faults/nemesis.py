@@ -81,6 +81,46 @@ class Nemesis:
             self._stall(fault, self._set.leader())
         for fault in ("hung disk", "full disk", "cut off"):
             self._stall(fault, self._rng.choice(self._set.followers()))
+        self._leave_one_bridge()
+        self._place_and_strike()
+
+    def _leave_one_bridge(self):
+        """The leader reaches one follower, so that everything else has to go through that one."""
+        if any(each.binary != BINARY for each in self._set.members):
+            return  # An older release forwards nothing.
+        leader = self._set.leader()
+        bridge = self._rng.choice(self._others(leader))
+        far = [member for member in self._others(leader) if member is not bridge]
+        self._network.cut([leader], far)
+        self._network.cut(far, [leader])
+        time.sleep(4)  # By then a member that hears no leader has withdrawn.
+        self._workload.await_writes(WRITES_PER_ROUND)
+        self._await_serving(self._set.members)
+        self._network.heal()
+        self._recorder.note("bridge", host=bridge.address)
+
+    def _place_and_strike(self):
+        """The leader gets priority 0, and one member loses its vote if the set can spare it. Then
+        the preferred member is struck."""
+        if any(each.binary != BINARY for each in self._set.members):
+            return
+        former = self._set.leader()
+        preferred, other = self._rng.sample(self._others(former), 2)
+        settings = {former: {"priority": 0}, preferred: {"priority": 2}}
+        if len(self._set.members) > 3:
+            settings[other] = {"priority": 0, "votes": 0, "hidden": True}
+        self._place(settings)
+        wait_until(lambda: self._set.leader() is not former, "another leader", PATIENCE)
+        self._round([(self._rng.choice(["pause", "partition", "one-way"]), preferred)])
+        self._place({})
+        self._recorder.note("placement", host=preferred.address)
+
+    def _place(self, settings):
+        def place():
+            with pymongo.timeout(10):
+                return reconfigure(self._set, self._set.members, settings)
+
+        wait_until(place, f"the settings {settings}", PATIENCE)
 
     def _stall(self, fault, member):
         """The fault lasts until the set has left the member out, and has gone on without it."""
@@ -141,6 +181,8 @@ class Nemesis:
             return self._remove_and_add()
         if rng.random() < 0.1 and len(self._set.members) >= 5:
             return self._strike_a_copy()
+        if rng.random() < 0.1:
+            return rng.choice([self._leave_one_bridge, self._place_and_strike])()
         if rng.random() < 0.1:
             victim = rng.choice([self._set.leader(), rng.choice(self._set.members)])
             return self._stall(rng.choice(STALLING), victim)

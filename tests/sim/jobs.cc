@@ -163,12 +163,7 @@ void Jobs::Lead(coordinator::View& view) {
   const coordinator::Decisions decisions = coordinator_.Decide(view, NowMs());
   for (const catalog::Change& change : decisions.changes) process_.service().Change(change);
   PauseForBuilds(view.catalog);
-  if (!decisions.hand_over_to) return;
-  try {
-    process_.node().TransferLeadership(*decisions.hand_over_to);
-  } catch (const Error& refusal) {
-    process_.world().Trace("{}", refusal.what());  // The next decision asks again.
-  }
+  process_.node().OnIndexes(process_.node().term(), decisions.ratings);
 }
 
 void Jobs::OnNote(const raft::ReceivedNote& note) {

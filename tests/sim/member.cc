@@ -52,15 +52,33 @@ void Member::Start() {
 
 void Member::Crash() {
   if (!process_) return;
+  End();
+  if (boot_ % 2 != 0) CloseConnections();  // After a power cut, none is closed.
+}
+
+void Member::Kill() {
+  End();
+  // Behind the last heartbeats, as on one connection.
+  world_.scheduler.After(world_.settings.weather.latency, [this] { CloseConnections(); });
+}
+
+void Member::End() {
   process_->SpillUnsyncedWrites();
   process_.reset();
   ++boot_;
   paused_ = false;
   backlog_.clear();
-  if (boot_ % 2 == 0) return;  // As after a power cut, no connection is closed.
+}
+
+void Member::CloseConnections() {
   for (const auto& other : world_.members) {
     other->After(kMilli, [this, &other = *other] {
       if (other.process_) other.process_->node().OnPeerClosed(id_);
+    });
+    other->After(world_.random.In(1, 20) * kMilli, [this, &other = *other] {
+      if (!other.process_ || process_) return;
+      other.process_->node().OnPeerRefused(id_);
+      other.process_->Wake();
     });
   }
 }

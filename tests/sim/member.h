@@ -26,6 +26,8 @@ class Member {
   void Start();
   // Some prefix of the unsynced writes survives.
   void Crash();
+  // Likewise, and the others always see its connections close.
+  void Kill();
   void Pause() { paused_ = process_ != nullptr; }
   void Resume();
   void Receive(const MemberId& from, raft::Message message);
@@ -44,18 +46,22 @@ class Member {
   // What its address left on the machine where it ran before it last moved.
   Disk disk_elsewhere;
   std::optional<Mark> mark_elsewhere;
-  size_t named;               // Its `--members` is this many members, from the first.
-  std::optional<Mark> mark;   // In shared memory.
-  bool stale = false;         // It has lost synced data and has not been verified since.
-  bool switched_off = false;  // Start does nothing.
-  bool apply_hiccups = true;  // Now and then, its apply pauses for up to 0.4 s.
-  Micros sync_delay = 0;      // Added to each sync.
+  size_t named;                // Its `--members` is this many members, from the first.
+  std::optional<Mark> mark;    // In shared memory.
+  bool stale = false;          // It has lost synced data and has not been verified since.
+  bool switched_off = false;   // Start does nothing.
+  bool asked_to_lead = false;  // By a handover, ever.
+  bool apply_hiccups = true;   // Now and then, its apply pauses for up to 0.4 s.
+  Micros sync_delay = 0;       // Added to each sync.
   Micros disk_stalled_until = 0;
   Micros apply_stalled_until = 0;
   Micros reads_hung_from = 0;
   Micros reads_hung_until = 0;
 
  private:
+  void End();
+  void CloseConnections();
+
   World& world_;
   const size_t number_;
   const MemberId id_;

@@ -232,8 +232,13 @@ void Nemesis::Administer(Fault fault, Member& victim) {
   raft::Node& node = leader->node();
   const raft::Config& config = node.log().config();
   try {
-    if (fault == Fault::kHandover) {
-      if (world_.random.Percent(30)) return node.YieldTo(victim.id());
+    if (fault == Fault::kHandover && world_.settings.priorities && world_.random.Percent(50)) {
+      raft::MembershipChange change{Kind::kPlace};
+      for (const MemberId& id : config.Ids()) {
+        change.placements[id].priority = world_.random.OneOf({0, 0, 1, 2});
+      }
+      node.ChangeMembership(change);
+    } else if (fault == Fault::kHandover) {
       node.TransferLeadership(world_.random.Percent(50) ? victim.id() : "");
     } else if (world_.settings.grows) {
       node.ChangeMembership({Kind::kAddVoter, victim.id()});

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "sim/member.h"
+#include "sim/process.h"
 #include "sim/world.h"
 
 namespace underway::sim {
@@ -53,21 +54,41 @@ bool Network::Reaches(size_t from, size_t to) const {
   return sides_[from] == sides_[to] && links_[from][to].cut_until <= Now();
 }
 
+bool Network::Drops(size_t from, size_t to) const {
+  return sides_[from] != sides_[to] || (!Reaches(from, to) && !links_[from][to].holding);
+}
+
 void Network::Send(size_t from, raft::Outgoing outgoing) {
-  Member& receiver = world_.Named(outgoing.to);
-  const size_t to = receiver.number();
+  const MemberId* bridge = world_.members[from]->process()->routes().Bridge(outgoing.to);
+  const size_t to = world_.Named(bridge != nullptr ? *bridge : outgoing.to).number();
+  Hop(from, from, to, std::move(outgoing));
+}
+
+void Network::Report(size_t from, const MemberId& to, const raft::LinkReport& report) {
+  Member& receiver = world_.Named(to);
+  if (!Reaches(from, receiver.number()) || world_.random.Percent(weather_.loss_percent)) return;
+  receiver.After(world_.random.In(50, weather_.latency), [this, from, &receiver, report] {
+    if (Process* process = receiver.process()) {
+      process->routes().Hear(world_.members[from]->id(), report);
+    }
+  });
+}
+
+void Network::Hop(size_t origin, size_t from, size_t to, raft::Outgoing outgoing) {
+  Member& receiver = *world_.members[to];
   Random& random = world_.random;
-  if (sides_[from] != sides_[to] || (!Reaches(from, to) && !links_[from][to].holding)) return;
+  if (Drops(from, to)) return;
   const auto* append = std::get_if<raft::Append>(&outgoing.message.body);
   const bool large = append != nullptr && !append->entries.empty();
   if (large && Now() < links_[from][to].loses_entries_until) return;
   if (random.Percent(weather_.loss_percent)) return receiver.Suffer(Fault::kLoss);
   if (random.Percent(kEncodedPercent)) outgoing.message = ThroughCodec(outgoing.message);
-  if (random.Percent(weather_.repeat_percent)) Carry(from, to, outgoing.message);
-  Carry(from, to, std::move(outgoing.message));
+  if (random.Percent(weather_.repeat_percent)) Carry(origin, from, to, outgoing);
+  Carry(origin, from, to, std::move(outgoing));
 }
 
-void Network::Carry(size_t from, size_t to, raft::Message message) {
+void Network::Carry(size_t origin, size_t from, size_t to, raft::Outgoing outgoing) {
+  const raft::Message& message = outgoing.message;
   Link& link = links_[from][to];
   Member& receiver = *world_.members[to];
   Micros at = std::max(Now(), link.cut_until) + world_.random.In(50, weather_.latency);
@@ -83,9 +104,18 @@ void Network::Carry(size_t from, size_t to, raft::Message message) {
   if (world_.tracing) {
     world_.Trace("  {}>{} in {}us {}", sender, receiver.id(), at - Now(), Show(message));
   }
-  world_.scheduler.After(at - Now(), [&receiver, &sender, message = std::move(message)]() mutable {
-    receiver.Receive(sender, std::move(message));
+  world_.scheduler.After(at - Now(), [this, origin, to, outgoing = std::move(outgoing)]() mutable {
+    Arrive(origin, to, std::move(outgoing));
   });
+}
+
+void Network::Arrive(size_t origin, size_t at, raft::Outgoing outgoing) {
+  Member& member = *world_.members[at];
+  const size_t to = world_.Named(outgoing.to).number();
+  if (at == to) return member.Receive(world_.members[origin]->id(), std::move(outgoing.message));
+  if (member.running() == nullptr || !member.running()->routes().Forwards(outgoing.to)) return;
+  world_.coverage.Count(Outcome::kForwarded);
+  Hop(origin, at, to, std::move(outgoing));
 }
 
 void Network::Cut(size_t from, size_t to, Micros duration, bool holding) {

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "raft/effects.h"
+#include "raft/routes.h"
 #include "sim/scheduler.h"
 
 namespace underway::sim {
@@ -23,6 +24,7 @@ class Network {
   Network(World& world, Weather weather) : world_(world), weather_(weather) {}
 
   void Send(size_t from, raft::Outgoing outgoing);
+  void Report(size_t from, const MemberId& to, const raft::LinkReport& report);
   bool Reaches(size_t from, size_t to) const;
   // A lasting split in two. All members begin on one side.
   bool side(size_t member) const { return sides_[member]; }
@@ -45,7 +47,11 @@ class Network {
   };
 
   Micros Now() const;
-  void Carry(size_t from, size_t to, raft::Message message);
+  bool Drops(size_t from, size_t to) const;
+  // One hop of a message that began at `origin`.
+  void Hop(size_t origin, size_t from, size_t to, raft::Outgoing outgoing);
+  void Carry(size_t origin, size_t from, size_t to, raft::Outgoing outgoing);
+  void Arrive(size_t origin, size_t at, raft::Outgoing outgoing);
 
   World& world_;
   Weather weather_;

@@ -41,12 +41,23 @@ void Process::Tick() {
                       .lacks_unique_index = late,
                       .backlogged = node_.commit() > store_.position + settings.backlog_limit});
   node_.Tick(kWallSeconds + world_.scheduler.now() / kSecond);
+  TickRoutes();
+  if (world_.random.Percent(50)) node_.HurryReads();
+  if (world_.random.Percent(50)) node_.EndNotice();
   if (!installing_) {
     jobs_.Tick();
     statements_.Tick();
     if (world_.random.Percent(10)) Barrier();
   }
   Pump();
+}
+
+void Process::TickRoutes() {
+  const std::optional<raft::LinkReport> report = routes_.Tick();
+  if (!report) return;
+  for (const MemberId& other : routes_.Others()) {
+    world_.network.Report(member_.number(), other, *report);
+  }
 }
 
 void Process::Step(const MemberId& from, raft::Message message) {
@@ -72,6 +83,7 @@ void Process::Pump() {
 
 void Process::Observe() {
   if (effects_.status_changed) {
+    routes_.SetMembers(node_.log().config().members);
     world_.Trace("{} role={} term={} leader={} verified={} last={} commit={} config={}", id(),
                  static_cast<int>(node_.role()), node_.term().number(), node_.leader(),
                  node_.verified(), node_.log().last().position, node_.commit(),
@@ -80,6 +92,7 @@ void Process::Observe() {
   if (node_.role() == raft::Role::kLeader && node_.term() != led_term_) {
     led_term_ = node_.term();
     world_.oracle.OnElected(id(), node_);
+    if (!node_.serves_as_leader()) world_.coverage.Count(Outcome::kLogPassedOnByPriorityZero);
     world_.on_milestone(member_);
   }
   if (const uint64_t version = node_.log().config().version;
@@ -141,6 +154,8 @@ void Process::Perform(raft::Effects& effects) {
   Random& random = world_.random;
   for (raft::Outgoing& outgoing : effects.messages) {
     CheckPromise(outgoing);
+    world_.Named(outgoing.to).asked_to_lead |=
+        std::holds_alternative<raft::TimeoutNow>(outgoing.message.body);
     world_.network.Send(member_.number(), std::move(outgoing));
   }
   if (effects.write) {

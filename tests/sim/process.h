@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "raft/node.h"
+#include "raft/routes.h"
 #include "sim/jobs.h"
 #include "sim/member.h"
 #include "sim/service.h"
@@ -19,12 +20,13 @@ class Process {
   Member& member() const { return member_; }
   const MemberId& id() const { return member_.id(); }
   raft::Node& node() { return node_; }
+  raft::Routes& routes() { return routes_; }
   Store& store() { return store_; }
   Service& service() { return service_; }
   Jobs& jobs() { return jobs_; }
   Statements& statements() { return statements_; }
   // Leads, with its term's first entry applied.
-  bool leading() const { return node_.term_start() != 0 && store_.position >= node_.term_start(); }
+  bool leading() const { return node_.serves_as_leader() && store_.position >= node_.term_start(); }
   // This boot may answer only from a store that holds at least this.
   Position must_hold() const { return must_hold_; }
 
@@ -37,6 +39,7 @@ class Process {
 
  private:
   void Tick();
+  void TickRoutes();
   void Pump();
   void Observe();
   void CheckNoRivalCanWin() const;
@@ -56,6 +59,7 @@ class Process {
   const Position must_hold_;
   const Micros tick_interval_;
   raft::Node node_;
+  raft::Routes routes_{member_.id()};
   Store store_;
   Service service_;
   Jobs jobs_;

@@ -4,10 +4,10 @@
 #include <array>
 
 #include "sim/clients.h"
+#include "sim/leadership.h"
 #include "sim/liveness.h"
 #include "sim/nemesis.h"
 #include "sim/operator.h"
-#include "sim/slow_majority.h"
 
 namespace underway::sim {
 namespace {
@@ -15,8 +15,8 @@ namespace {
 constexpr std::array<size_t, 4> kSetSizes{3, 5, 6, 7};
 constexpr Micros kConvergeWithin = 90 * kSecond;
 constexpr uint64_t kLivenessPercent = 40;
-constexpr uint64_t kSlowMajorityPercent = 30;  // Of the rest.
-constexpr uint64_t kDisasterPercent = 40;      // Of the sets whose members never change.
+constexpr uint64_t kLeadershipPercent = 60;  // Of the rest.
+constexpr uint64_t kDisasterPercent = 40;    // Of the sets whose members never change.
 constexpr Micros kSwapsLast = 5 * kSecond;
 constexpr Micros kLookEvery = 200 * kMilli;
 
@@ -102,11 +102,13 @@ Result Simulate(uint64_t seed, size_t voters, bool trace) {
     nemesis.Heal();
     clients.Stop();
     Converge(world, clients);
+    ResetPriorities(world);
     if (world.random.Percent(kLivenessPercent)) {
       CheckLiveness(world, clients);
       Converge(world, clients);
-    } else if (world.random.Percent(kSlowMajorityPercent)) {
-      CheckSlowMajority(world, clients);
+    } else if (world.random.Percent(kLeadershipPercent)) {
+      world.random.OneOf({CheckPartialPartition, CheckPartialPartition, CheckQuickFailover,
+                          CheckPriorities})(world, clients);
       Converge(world, clients);
     }
     const Settings& settings = world.settings;

@@ -35,6 +35,7 @@ Settings Settings::Draw(Random& random, size_t voters) {
     s.limits.unsynced_apply_bytes = random.OneOf({0, 300, 4000});
     s.limits.cache_bytes = random.OneOf({0, 500, 5000});
   }
+  s.limits.notice_ticks = random.OneOf({0, 2});
   s.backup_position = random.Percent(10) ? Position(1000) : Position();
   s.retention = random.OneOf({0, 10, 40, 100'000});
   s.sync_time = random.OneOf({1, 5, 40}) * kMilli;
@@ -48,6 +49,7 @@ Settings Settings::Draw(Random& random, size_t voters) {
   s.ambush_percent = random.OneOf({0, 5, 25});
   s.unique_indexes = random.Percent(30);
   s.backlog_limit = random.OneOf({2, 20, 100'000});
+  s.priorities = random.Percent(40);
   s.split_brain = random.Percent(35);
   if (s.split_brain) {
     s.limits.quorum_ticks = 200;

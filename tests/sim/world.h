@@ -38,6 +38,7 @@ struct Settings {
   bool unique_indexes = false;  // Empty members copy, and joiners take a while to be equipped.
   uint64_t backlog_limit = 0;   // Committed entries that wait for a follower's apply.
   bool split_brain = false;
+  bool priorities = false;      // They change in place of half the handovers.
   uint64_t ambush_percent = 0;  // The chance of a fault right after a milestone.
   Weather weather;
 };

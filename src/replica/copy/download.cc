@@ -153,8 +153,12 @@ void Download::DropIfSpoolIsInTheWay() const {
 }
 
 bool Download::FetchFiles(RemoteCheckpoints& remote, const std::function<bool()>& go_on) const {
+  uint64_t left = 0;
+  for (const Manifest::File& file : manifest_.files) left += file.bytes;
+  resources_->copy_bytes = resources_->copy_bytes_left = left;
   for (size_t index = 0; index < manifest_.files.size(); ++index) {
     if (!FetchFile(remote, index, go_on)) return false;
+    resources_->copy_bytes_left = left -= manifest_.files[index].bytes;
   }
   return true;
 }
@@ -180,6 +184,7 @@ bool Download::FetchFile(RemoteCheckpoints& remote, size_t index,
       file->Write(std::exchange(offset, end), chunk);
       if (offset % kSyncBytes == 0) file->Sync();
       copied_bytes.Add(chunk.size());
+      resources_->copy_bytes_left -= chunk.size();
       if (!go_on()) return false;
     }
     file->Sync();

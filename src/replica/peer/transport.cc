@@ -30,6 +30,10 @@ bool MerelyDown(const std::exception& error) {
           known->code() == Code::kNetworkTimeout);
 }
 
+bool Refused(const std::exception& error) {
+  return MerelyDown(error) && static_cast<const Error&>(error).code() != Code::kNetworkTimeout;
+}
+
 }  // namespace
 
 Transport::Transport(const Handshake& handshake, TaskThreads& threads, Listener listener)
@@ -63,14 +67,28 @@ void Transport::Dial(Link& link) {
   if (Clock::now() < link.next_dial) return;
   link.dialling = threads_.Spawn("dial", [this, key = *link.key] {
     Channel channel{.peer = key.first, .lane = key.second};
+    bool refused = false;
     try {
       channel = handshake_.Dial(key.first, key.second);
       Report(key.first, nullptr);
     } catch (const std::exception& error) {
       Report(key.first, &error);
+      refused = Refused(error);
     }
-    Arrive({std::move(channel), true});
+    Arrive({std::move(channel), true, refused});
   });
+}
+
+// Once both of its control lanes have closed, a new connection tells whether the peer has died.
+void Transport::Probe(const MemberId& peer) {
+  const auto in = inbound_.find({peer, Lane::kControl});
+  const auto out = outbound_.find({peer, Lane::kControl});
+  if (out == outbound_.end() || (in != inbound_.end() && in->second.socket)) return;
+  Link& link = out->second;
+  if (link.socket || link.dialling || Clock::now() < link.next_probe) return;
+  link.next_probe = Clock::now() + kRedialInterval;
+  link.next_dial = {};
+  Dial(link);
 }
 
 void Transport::Adopt(int fd) {
@@ -130,6 +148,7 @@ void Transport::Connect(Arrival arrival) {
   Link& link = LinkFor(channel.peer, channel.lane, arrival.outbound);
   link.dialling = false;
   if (link.socket || !channel.socket) Close(link);
+  if (arrival.refused) listener_.refused(channel.peer);
   if (!channel.socket) return;
   link.socket = std::move(channel.socket);
   link.packs = !tls::HasOneAddress(link.socket->fd());
@@ -167,7 +186,8 @@ void Transport::Write(Link& link) {
       link.blocked = sent == 0;
     }
   } catch (const Error&) {
-    return Close(link);
+    Close(link);
+    return Probe(link.key->first);
   }
   if (link.offset == link.buffer.size()) {
     link.offset = 0;
@@ -213,6 +233,7 @@ void Transport::Read(Link& link) {
       listener_.closed(link.key->first);
     }
     Close(link);
+    Probe(link.key->first);
   }
 }
 
@@ -250,6 +271,7 @@ void Transport::Link::OnEvents(uint32_t epoll_events) {
     transport->Read(*this);
   } else if ((epoll_events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) {
     transport->Close(*this);
+    transport->Probe(key->first);
   } else {
     blocked = false;
   }

@@ -31,6 +31,8 @@ class Transport {
     std::function<void(const MemberId& peer)> entries_lost;
     // The peer has closed its control lane, as the kernel does for a process that dies.
     std::function<void(const MemberId& peer)> closed;
+    // A new connection to the peer has failed, and not by a timeout.
+    std::function<void(const MemberId& peer)> refused;
     // On a task thread, which it may keep.
     std::function<void(Channel)> copy_requested;
   };
@@ -95,18 +97,21 @@ class Transport {
 
     Transport* transport = nullptr;
     const Key* key = nullptr;
+    Deadline next_probe;
     bool outbound = false;
   };
 
   struct Arrival {
     Channel channel;  // Without a socket if dialling failed.
     bool outbound = false;
+    bool refused = false;
   };
 
   Link& LinkFor(const MemberId& peer, Lane lane, bool outbound);
   Link* Admit(const MemberId& peer, Lane lane);
   void Frame(Link& link, const Encoder& encode);
   void Dial(Link& link);
+  void Probe(const MemberId& peer);
   void Arrive(Arrival arrival);
   void Connect(Arrival arrival);
   void Write(Link& link);

@@ -1,12 +1,11 @@
 """A leader whose own copy of a new index takes longer than the others'."""
 
-import time
-
+from harness import wait_until
 from job_tools import BY_FIRM, BY_SERIAL, Invoices, make_leader
 from replica_tools import FaultyDisk
 
 
-def test_it_keeps_leading_and_serving_until_its_copy_is_done(make_set):
+def test_it_keeps_serving_and_hands_over_only_once_its_copy_stands_still(make_set):
     members = make_set(3, start=False)
     leader = members.members[0]
     disk = FaultyDisk(leader)
@@ -19,8 +18,9 @@ def test_it_keeps_leading_and_serving_until_its_copy_is_done(make_set):
     with plain, unique:
         listed = leader.new_client(readPreference="primary").shop.plain.index_information()
         assert set(listed) == {"_id_"}
-        time.sleep(12)  # One whose copy is halted hands over after 10 s.
-    assert members.leader() is leader
+        assert members.leader() is leader
+        wait_until(lambda: members.leader() is not leader, "a handover")
+    jobs[1].wait(members.leader(), lambda now: now["committed"], "the unique build's commit")
     disk.heal()
     plain.check(BY_FIRM)
     unique.check(BY_SERIAL)

@@ -240,8 +240,8 @@ def test_a_member_leaves_the_set_by_reconfiguration(make_set):
     with refused(103):
         admin.command("replSetReconfig", config)
     config["version"] += 1
-    with refused(naming="priority"):
-        admin.command("replSetReconfig", config | {"members": [{"host": "a:1", "priority": 2}]})
+    with refused(naming="arbiterOnly"):
+        admin.command("replSetReconfig", config | {"members": [{"host": "a:1", "arbiterOnly": 1}]})
     config["members"] = [each for each in config["members"] if each["host"] != leaving.address]
     admin.command("replSetReconfig", config)
     names = {member["name"] for member in admin.command("replSetGetStatus")["members"]}

@@ -2,10 +2,12 @@
 
 import contextlib
 import os
+import statistics
 import subprocess
 import time
 
 import pytest
+from harness import wait_until
 from raw_wire import Raw
 
 BUSY_LOOP = ["setpriv", "--pdeathsig", "KILL", "sh", "-c", "while :; do :; done"]
@@ -33,3 +35,21 @@ def test_threads_in_the_idle_class_do_not_keep_connections_open(make_set):
         waited = time.monotonic() - killed
     member.wait_for_exit()
     assert waited < 2
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("end", ["kill", "step down"])
+def test_writes_resume_without_waiting_for_a_timer(make_set, end):
+    members = make_set(3)
+    waits = []
+    for _ in range(5):
+        leader = members.start().leader()
+        client = members.new_client()
+        wait_until(lambda c=client: c.shop.c.insert_one({}) and len(c.secondaries) == 2)
+        began = time.monotonic()
+        leader.process.kill() if end == "kill" else client.admin.command("replSetStepDown", 1)
+        client.shop.c.insert_one({})
+        waits.append(time.monotonic() - began)
+        if end == "kill":
+            leader.wait_for_exit()
+    assert statistics.median(waits) < 0.25

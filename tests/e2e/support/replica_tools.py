@@ -68,10 +68,12 @@ def overwrite(path, offset, size=64):
         file.write(b"\xa5" * size)
 
 
-def reconfigure(member, members, **options):
+def reconfigure(member, members, settings=None, **options):
     config = member.client.admin.command("replSetGetConfig")["config"]
     config["version"] += 1
     config["members"] = [{"_id": i, "host": each.address} for i, each in enumerate(members)]
+    for each, fields in (settings or {}).items():
+        config["members"][members.index(each)] |= fields
     return member.client.admin.command("replSetReconfig", config, **options)
 
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "bson/json.h"
 
 namespace underway::coordinator {
@@ -9,6 +11,13 @@ namespace {
 
 using catalog::JobState;
 using Members = std::set<MemberId>;
+
+// The first of the best-rated members, if that is rated above "a".
+std::optional<MemberId> Rival(const Decisions& decisions) {
+  const auto best =
+      std::ranges::max_element(decisions.ratings, {}, &IndexRatings::value_type::second);
+  return best->first == "a" ? std::nullopt : std::optional(best->first);
+}
 
 // Five members, of which "a" leads. The simulator covers faults; these pin the policy down.
 class CoordinatorTest : public testing::Test {
@@ -33,11 +42,9 @@ class CoordinatorTest : public testing::Test {
             .has_all_committed = job().running() || progress.complete,
             .unready = progress.complete ? std::set<catalog::JobId>() : std::set{job_},
             .halted = halted_ ? std::set{job_} : std::set<catalog::JobId>(),
-            .yields = yields_[member],
             .leading = member == "a",
             .voters = {"a", "b", "c", "d", "e"},
-            .reachable = reachable_,
-            .replaying = replaying_};
+            .reachable = reachable_};
   }
 
   // Reports, decides and applies until nothing changes.
@@ -48,7 +55,7 @@ class CoordinatorTest : public testing::Test {
         coordinator_.OnReport(DecodeReport(Encode(MakeReport(ViewOf(member)))), now_ms_);
       }
       const Decisions decisions = coordinator_.Decide(ViewOf("a"), now_ms_);
-      if (decisions.changes.empty()) return decisions.hand_over_to;
+      if (decisions.changes.empty()) return Rival(decisions);
       for (const auto& change : decisions.changes) Apply(catalog_, change, 0);
     }
   }
@@ -88,8 +95,6 @@ class CoordinatorTest : public testing::Test {
   catalog::JobId job_ = 0;
   std::map<MemberId, Progress> progress_;
   Members reachable_{"a", "b", "c", "d", "e"};
-  Members replaying_;
-  std::map<MemberId, int> yields_;
   Coordinator coordinator_;
   int64_t now_ms_ = 0;
   bool halted_ = true;  // An unfinished copy does not advance.
@@ -101,16 +106,16 @@ TEST_F(CoordinatorTest, CommitsAtAMajorityAndThenALateLeaderHandsOver) {
   EXPECT_TRUE(job().running());
   EXPECT_EQ(Complete({"d"}), std::nullopt);
   EXPECT_EQ(job().state, JobState::kCommitted);
-  EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), "b");
+  EXPECT_EQ(Settle(Ratings::kGraceMs), "b");
 }
 
 TEST_F(CoordinatorTest, IndexChangesElsewhereDoNotRestartALateLeadersTime) {
   Build(false);
   Complete({"b", "c", "d"});
-  for (int64_t ms = 1000; ms < Coordinator::kHandOverAfterMs; ms += 1000) {
+  for (int64_t ms = 1000; ms < Ratings::kGraceMs; ms += 1000) {
     EXPECT_EQ(Settle(1000), std::nullopt);
     ++catalog_.indexes_digest;  // The leader applies it before any report shows it.
-    EXPECT_EQ(coordinator_.Decide(ViewOf("a"), now_ms_).hand_over_to, std::nullopt);
+    EXPECT_EQ(Rival(coordinator_.Decide(ViewOf("a"), now_ms_)), std::nullopt);
   }
   EXPECT_EQ(Settle(1000), "b");
 }
@@ -129,17 +134,17 @@ TEST_F(CoordinatorTest, LaterUniqueBuildsDoNotRestartALateLeadersTime) {
       for (const MemberId& each : reachable_)
         coordinator_.OnReport(MakeReport(view_of(each)), now_ms_);
       const Decisions decisions = coordinator_.Decide(view_of("a"), now_ms_);
-      if (decisions.changes.empty()) return decisions.hand_over_to;
+      if (decisions.changes.empty()) return Rival(decisions);
       for (const auto& change : decisions.changes) Apply(catalog_, change, 0);
     }
   };
   const catalog::IndexSpec spec{"x", bson::FromJson(R"({"x": 1})"), true};
-  for (; now_ms_ < Coordinator::kHandOverAfterMs; now_ms_ += 1000) {
+  for (; now_ms_ < Ratings::kGraceMs; now_ms_ += 1000) {
     EXPECT_EQ(settle(), std::nullopt);
     const std::string ns = "d.c" + std::to_string(now_ms_);
     builds.insert(Apply(catalog_, catalog::StartBuild{ns, {spec}}, 0).jobs.back());
     ++catalog_.indexes_digest;
-    EXPECT_EQ(coordinator_.Decide(view_of("a"), now_ms_).hand_over_to, std::nullopt);
+    EXPECT_EQ(Rival(coordinator_.Decide(view_of("a"), now_ms_)), std::nullopt);
   }
   EXPECT_EQ(settle(), "b");
 }
@@ -151,12 +156,24 @@ TEST_F(CoordinatorTest, TheLeaderOfABuildStaysWhileItsCopyAdvances) {
     progress_.clear();
     halted_ = false;
     Build(unique);
+    Settle();
+    Settle(100 * Ratings::kGraceMs);
     EXPECT_EQ(Complete({"b", "c", "d"}), std::nullopt);
-    for (int i = 0; i < 100; ++i) EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), std::nullopt);
+    for (int i = 0; i < 100; ++i) EXPECT_EQ(Settle(Ratings::kGraceMs), std::nullopt);
     halted_ = true;
     EXPECT_EQ(Settle(), std::nullopt);
-    EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), "b");
+    EXPECT_EQ(Settle(Ratings::kGraceMs), "b");
   }
+}
+
+TEST_F(CoordinatorTest, ButOnlyForTwiceTheTimeThatAMajorityTook) {
+  halted_ = false;
+  Build(true);
+  Settle();
+  Settle(60'000);
+  Complete({"b", "c", "d"});
+  EXPECT_EQ(Settle(120'000), std::nullopt);
+  EXPECT_EQ(Settle(Ratings::kGraceMs), "b");
 }
 
 TEST_F(CoordinatorTest, OneThatIsElectedWithoutALiveIndexHandsOver) {
@@ -167,13 +184,13 @@ TEST_F(CoordinatorTest, OneThatIsElectedWithoutALiveIndexHandsOver) {
   following.leading = false;
   coordinator_.Decide(following, now_ms_);
   EXPECT_EQ(Settle(), std::nullopt);
-  EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), "b");
+  EXPECT_EQ(Settle(Ratings::kGraceMs), "b");
 }
 
 TEST_F(CoordinatorTest, ALongBuildThatNobodyHasFinishedIsNoReasonToHandOver) {
   Build(false);
   EXPECT_EQ(Complete({"b"}), std::nullopt);
-  EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), std::nullopt);
+  EXPECT_EQ(Settle(Ratings::kGraceMs), std::nullopt);
 }
 
 TEST_F(CoordinatorTest, AUniqueBuildNeedsTheLeadersVerdict) {
@@ -209,31 +226,6 @@ TEST_F(CoordinatorTest, ALeaderWithoutAnEnforcedIndexHandsOverAtOnce) {
   EXPECT_EQ(Settle(), "c");
 }
 
-TEST_F(CoordinatorTest, AMemberThatMayGiveTheLeadBackIsALastResort) {
-  Build(true);
-  Complete({"a", "b", "c", "d"});
-  progress_["a"].complete = false;
-  yields_["b"] = 2;
-  replaying_ = {"c"};
-  EXPECT_EQ(Settle(), "d");
-  reachable_.erase("d");
-  EXPECT_EQ(Settle(), std::nullopt);
-  EXPECT_EQ(Settle(Coordinator::kLastResortAfterMs), "c");
-  reachable_.erase("c");
-  EXPECT_EQ(Settle(), std::nullopt);
-  EXPECT_EQ(Settle(Coordinator::kLastResortAfterMs), "b");
-}
-
-TEST_F(CoordinatorTest, ALateLeaderThatCanWriteIsSlowToHandBackToOneThatYielded) {
-  Build(false);
-  Complete({"b", "c", "d"});
-  yields_["b"] = 1;
-  EXPECT_EQ(Settle(Coordinator::kHandOverAfterMs), "c");
-  reachable_ = {"a", "b", "e"};
-  EXPECT_EQ(Settle(), std::nullopt);
-  EXPECT_EQ(Settle(10 * Coordinator::kLastResortAfterMs), "b");
-}
-
 TEST_F(CoordinatorTest, ReportsFromAnEarlierTermChooseNoSuccessor) {
   Build(true);
   Complete({"a", "b", "c"});
@@ -242,23 +234,7 @@ TEST_F(CoordinatorTest, ReportsFromAnEarlierTermChooseNoSuccessor) {
   View following = ViewOf("a");
   following.leading = false;
   coordinator_.Decide(following, now_ms_);
-  EXPECT_EQ(coordinator_.Decide(ViewOf("a"), now_ms_).hand_over_to, std::nullopt);
-}
-
-TEST_F(CoordinatorTest, ALateMemberThatIsElectedAgainTriesEachSuccessorInTurn) {
-  Build(true);
-  Complete({"a", "b", "c"});
-  progress_["a"].complete = false;
-  const auto lead_again = [&] {
-    View following = ViewOf("a");
-    following.leading = false;
-    coordinator_.Decide(following, now_ms_);
-    return Settle(1000);
-  };
-  EXPECT_EQ(Settle(), "b");
-  EXPECT_EQ(lead_again(), "c");
-  EXPECT_EQ(lead_again(), std::nullopt);
-  EXPECT_EQ(Settle(2000), "b");
+  EXPECT_EQ(Rival(coordinator_.Decide(ViewOf("a"), now_ms_)), std::nullopt);
 }
 
 TEST_F(CoordinatorTest, OneObjectionAborts) {

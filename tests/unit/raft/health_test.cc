@@ -158,17 +158,6 @@ void CutLinks(Cluster& set, const char* one, const char* other) {
   };
 }
 
-TEST(Health, ALeaderThatKeepsAQuorumOfHeartbeatsButCannotCommitIsReplaced) {
-  Cluster set;
-  set.Found("abcde");
-  set['b'].disk_stalled = true;
-  CutLinks(set, "ab", "de");
-  set.Write('a', "x");
-  set.Tick(kLimits.stall_ticks + kLimits.election_ticks);
-  ASSERT_TRUE(Commits(set, "cde"));
-  EXPECT_EQ(set.Data('d'), "xw");
-}
-
 TEST(Health, ASetThatIsSlowEverywhereKeepsItsLeaderThoughAMemberIsCutOff) {
   Cluster set;
   set.Found("abc");
@@ -178,18 +167,6 @@ TEST(Health, ASetThatIsSlowEverywhereKeepsItsLeaderThoughAMemberIsCutOff) {
   set.Tick(3 * kFiveSeconds);
   EXPECT_TRUE(set.node('a').accepts_proposals());
   EXPECT_EQ(set.node('b').term(), Term{1});
-}
-
-TEST(Health, ALeaderWhoseCommitsAreSlowYieldsWithoutThemAndLosesNone) {
-  Cluster set;
-  set.Found("abcde");
-  set['b'].disk_stalled = true;
-  CutLinks(set, "a", "de");
-  set.Write('a', "x");
-  set.node('a').YieldTo("c");
-  set.Tick(kLimits.election_ticks + 5);
-  ASSERT_TRUE(Commits(set, "c"));
-  EXPECT_EQ(set.Data('d'), "xw");
 }
 
 TEST(Health, ADeposedLeaderCannotTellARestartedMemberThatItHasCaughtUp) {

@@ -41,6 +41,23 @@ TEST(Read, AFollowerGetsThePositionFromTheLeaderEvenIfItsRequestIsLost) {
   EXPECT_EQ(set['c'].reads.at(0).position, position);
 }
 
+TEST(Read, AHurriedReadDoesNotWaitForTheRoundBeforeIt) {
+  for (const char reader : {'a', 'b'}) {
+    Cluster set;
+    set.Found("abc");
+    set.Isolate("a");
+    set.node(reader).RequestRead();
+    set.Settle();
+    set.Heal();
+    const uint64_t ticket = set.node(reader).RequestRead();
+    set.Settle();
+    ASSERT_TRUE(set.node(reader).reads_queued());
+    set.node(reader).HurryReads();
+    set.Settle();
+    EXPECT_TRUE(Confirmed(set[reader], ticket));
+  }
+}
+
 TEST(Read, WaitsForTheTermsFirstEntry) {
   Cluster set;
   set.Found("abc");

@@ -218,7 +218,7 @@ TEST(StaleDisk, ANewLeaderLogsItsSeedsBeforeItsFirstTick) {
   set.Tick(10);
   set['b'].seeds = Names("ab");
   set.RestartUnderMark('b');
-  set.node('a').TransferLeadership("b", false, false);
+  set.node('a').TransferLeadership("b");
   set.Settle();
   ASSERT_EQ(set.LeaderAmong("abc"), 'b');
   EXPECT_EQ(set.node('c').status().config.Find("b")->seeds, Names("ab"));

@@ -227,4 +227,10 @@ void LocalSet::ExpectConverged() {
   }
 }
 
+std::vector<raft::ConfigMember> AsVoters(const std::vector<MemberId>& ids) {
+  std::vector<raft::ConfigMember> voters(ids.size());
+  for (size_t i = 0; i < ids.size(); ++i) voters[i].id = ids[i];
+  return voters;
+}
+
 }  // namespace underway::replica

@@ -123,4 +123,6 @@ class LocalSet {
   std::vector<std::string> written;
 };
 
+std::vector<raft::ConfigMember> AsVoters(const std::vector<MemberId>& ids);
+
 }  // namespace underway::replica

@@ -88,7 +88,7 @@ TEST_F(LoglessSurvivor, AStoreThatDoesNotKnowItsTermStopsTheForceAndIsSavedIfLef
   const MemberId& leader = deposed_.options.self;
   ASSERT_FALSE(Await([&](Done done) { deposed_.replica->Force({leader}, std::move(done)); }));
   ASSERT_FALSE(Await([&](Done done) {
-    deposed_.replica->ChangeMembership({leader, holder_.options.self}, std::move(done));
+    deposed_.replica->ChangeMembership(AsVoters({leader, holder_.options.self}), std::move(done));
   }));
   Eventually([&] { return holder_.machine->installs > 0; });
   ListMachine saved(holder_.options.directory / "damaged/left-out.no-log/store/data/list");

@@ -24,8 +24,8 @@ TEST(Removal, OneThatWouldLeaveTooFewMembersWithRoomIsRefused) {
   Eventually([&] { return std::ranges::all_of(set.members, knows); });
   const auto keep = [&](int one, int other) {
     return Await([&](Done done) {
-      set.Leader().replica->ChangeMembership({set[one].options.self, set[other].options.self},
-                                             std::move(done));
+      set.Leader().replica->ChangeMembership(
+          AsVoters({set[one].options.self, set[other].options.self}), std::move(done));
     });
   };
   std::optional<Error> refusal;
@@ -52,7 +52,7 @@ TEST(Addition, AJoinerThatWouldMakeTheSetFullGetsItsVoteOnceItHasRoom) {
   Eventually([&] {
     return std::ranges::any_of(joiner.replica->status().members, &MemberStatus::short_of_space);
   });
-  set.Leader().replica->ChangeMembership(joiner.options.members, [](const auto&) {});
+  set.Leader().replica->ChangeMembership(AsVoters(joiner.options.members), [](const auto&) {});
   const auto voters = [&] {
     return std::ranges::count(set[0].replica->status().members, true, &MemberStatus::voter);
   };
@@ -82,7 +82,7 @@ TEST(Removal, ADeadMemberDoesNotWaitForAJoinerWithoutRoom) {
   Eventually([&] { return count(joiner, &MemberStatus::short_of_space) > 0; });
   Eventually([&] {
     return !Await([&](Done done) {
-      set.Leader().replica->ChangeMembership(joiner.options.members, std::move(done));
+      set.Leader().replica->ChangeMembership(AsVoters(joiner.options.members), std::move(done));
     });
   });
 }

@@ -316,8 +316,9 @@ TEST(Replica, MembersJoinAndTheLeaderLeaves) {
   LocalMember& leaver = set.Leader();
   std::erase(wanted, leaver.options.self);
   Eventually([&] {
-    return !Await(
-        [&](Done done) { set.Leader().replica->ChangeMembership(wanted, std::move(done)); });
+    return !Await([&](Done done) {
+      set.Leader().replica->ChangeMembership(AsVoters(wanted), std::move(done));
+    });
   });
   Eventually([&] { return leaver.replica->status().state == State::kRemoved; });
   EXPECT_FALSE(leaver.replica->CanRead());
@@ -338,8 +339,9 @@ TEST(Replica, AnOlderBinaryGetsNoVoteInAnUpgradedSet) {
   joiner.options.set_version = kSetVersion6;
   joiner.Start();
   const auto add = [&] {
-    return Await(
-        [&](Done done) { set.Leader().replica->ChangeMembership(wanted, std::move(done)); });
+    return Await([&](Done done) {
+      set.Leader().replica->ChangeMembership(AsVoters(wanted), std::move(done));
+    });
   };
   Eventually([&] {
     const std::optional<Error> error = add();
@@ -371,8 +373,9 @@ TEST(Replica, AnOlderBinaryJoinsASetThatIsPartlyUpgraded) {
   joiner.options.set_version = kSetVersion6;
   joiner.Start();
   Eventually([&] {
-    return !Await(
-        [&](Done done) { set.Leader().replica->ChangeMembership(wanted, std::move(done)); });
+    return !Await([&](Done done) {
+      set.Leader().replica->ChangeMembership(AsVoters(wanted), std::move(done));
+    });
   });
   Eventually([&] { return set.Leader().replica->set_version() == kSetVersion6; });
 }
@@ -438,7 +441,7 @@ TEST(Replica, TheSetStopsGrowingForACopyThatItsDonorHasGivenUpTwice) {
   Eventually(grows);
 }
 
-TEST(Replica, ALeaderWhoseOnlyMajorityLagsYieldsToOneThatReachesMore) {
+TEST(Replica, ALeaderWhoseOnlyMajorityLagsReachesMoreThroughABridge) {
   // Member 0 does not hear 3 and 4, whose key it lacks.
   int index = 0;
   LocalSet set(5, [&](Options& options) {
@@ -459,7 +462,9 @@ TEST(Replica, ALeaderWhoseOnlyMajorityLagsYieldsToOneThatReachesMore) {
   });
   const std::lock_guard stalled(set[1].machine->pause);
   set.Write(4, 64 << 10);
-  Eventually([&] { return &set.Leader() != &set[0] && !set.Leader().replica->Congested(); });
+  Eventually([&] {
+    return set[4].replica->applied() == set[0].replica->applied() && !set[0].replica->Congested();
+  });
 }
 
 TEST(Replica, StatusSaysWhyAMemberIsRefused) {

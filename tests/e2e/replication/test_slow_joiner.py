@@ -4,12 +4,12 @@ import os
 import subprocess
 import time
 
+import pytest
 from harness import BINARY, wait_until
-from known_bugs import known_bug
 from replica_tools import preload
 
 
-@known_bug("KB672", "the removal of a dead member waits for a joiner that lags")
+@pytest.mark.timed
 def test_a_dead_member_is_removed_while_its_replacement_lags(make_set):
     members = make_set(3)
     dead = members.followers()[0]
