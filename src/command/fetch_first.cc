@@ -54,9 +54,9 @@ void FetchFirst(Call& call, void (*next)(Call&)) {
   const auto* collection = snapshot->Find(fmt::format("{}.{}", request.database, name.AsString()));
   std::string id_key = bson::Key(id);
   Service& service = call.service();
-  // Behind a long queue, the request takes the usual way, and meets the usual limits.
+  // Overload control does not see these requests yet, so only a few may wait here.
   if (collection == nullptr || store::CachedDocuments(*collection).HasId(id_key) ||
-      service.disk_pool().queued() >= service.options().max_queued_requests / 2) {
+      service.disk_pool().queued() >= service.options().max_queued_requests / 4) {
     return next(call);
   }
   engine::NoteDiskExpected();
