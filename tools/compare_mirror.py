@@ -26,6 +26,7 @@ from pinned_sets import Layout, System, pinned, running
 from pymongo.errors import OperationFailure
 
 BLOCKED = 371
+TOOL_CORES = 2
 BATCH = 100  # Writes in one request, so that the source spends its cores on the writes themselves.
 Client = pymongo.MongoClient[dict[str, Any]]
 
@@ -37,11 +38,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--source", choices=["mongodb", "underway"], default="mongodb", help="its kind")
     add("--documents", type=int, default=2_000_000, help="invoices of 1 KB")
     add("--members", type=int, default=5, help="of the target")
-    add("--cores", type=int, default=3, help="for each of them, and for the tools")
+    add("--cores", type=int, default=4, help="for each of them; the source gets the rest")
     add("--cache-gb", type=float, default=8, help="for each member")
     add("--rates", type=numbers, default="20000,60000", help="writes/s; it finishes at the last")
     add("--seconds", type=float, default=15, help="at each rate")
-    add("--writers", type=int, default=4, help="processes, each with a core")
+    add("--writer-cores", type=int, default=2, help="each runs four writers")
     add("--no-dump", action="store_true", help="time only the mirror")
     add("--underway", type=Path, default=ROOT / "build/underway", help="the binary")
     add("--scratch", type=Path, default=tempfile.gettempdir(), help="for the members' data")
@@ -84,7 +85,7 @@ def write(uri: str, core: int, rate: float, documents: int) -> None:
 @contextlib.contextmanager
 def writing(uri: str, cores: list[int], rate: int, documents: int) -> Iterator[None]:
     spawn = multiprocessing.get_context("spawn").Process
-    shares = [(uri, core, rate / len(cores) / 2, documents) for core in 2 * cores]
+    shares = [(uri, core, rate / len(cores) / 4, documents) for core in 4 * cores]
     writers = [spawn(target=write, args=share, daemon=True) for share in shares]
     for writer in writers:
         writer.start()
@@ -165,7 +166,7 @@ class Mirror:
 def main() -> None:
     options = parse_arguments()
     free = iter(sorted(os.sched_getaffinity(0)))
-    sizes = [options.writers, *[options.cores] * (options.members + 1)]
+    sizes = [options.writer_cores, TOOL_CORES, *[options.cores] * options.members]
     writer_cores, tool_cores, *member_cores = ([next(free) for _ in range(n)] for n in sizes)
     source = Layout(options.scratch, options.port, [list(free)], options.cache_gb)
     target = Layout(options.scratch, options.port + 1, member_cores, options.cache_gb)
