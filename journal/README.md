@@ -83,6 +83,10 @@ The lists below say what each design note decided.
 - [Serving requests in rounds](design/request-rounds.md): A network thread does like work together, and keeps memory on one core.
 - [Pushing back](design/overload.md): A queue is limited to what its measured rate clears in the delay allowed.
 
+## Moving data
+
+- [A mirror reads again what has changed](design/mirror.md): Events only say what to look at, so copying, following, comparing and recovering are one mechanism.
+
 ## Security
 
 - [Changing the members' key](design/changing-the-key.md): A member also accepts a second key, so the key changes in three rounds of restarts.

@@ -184,9 +184,9 @@ struct ShowStatus : TargetOptions {
   }
 };
 
-struct Finish : EndsOptions {
+struct Finish : ScopeOptions {
   void AddTo(CLI::App& command) {
-    EndsOptions::AddTo(command);
+    ScopeOptions::AddTo(command);
     command
         .add_option("--max-pause-seconds", max_pause_seconds,
                     "Give up if the source's writes have been stopped for this long")
@@ -195,8 +195,8 @@ struct Finish : EndsOptions {
   bool Run() const {
     Link source(Source()), target(Target());
     ProgressDisplay display;
-    const auto pause =
-        mirror::Finish(source, target, std::chrono::seconds(max_pause_seconds), ShowOn(display));
+    const auto pause = mirror::Finish(source, target, Scope(),
+                                      std::chrono::seconds(max_pause_seconds), ShowOn(display));
     std::string message = "The copies agree. The source refuses writes, and the target takes them.";
     if (pause)
       message +=

@@ -45,6 +45,22 @@ int64_t DeleteMatches(Link& link, const Namespace& ns, bson::View where) {
   return deleted;
 }
 
+// The `run` of the next mirror may have failed or not yet begun. So one that has already passed
+// does so again only while that holds, and if no other can be meant.
+void CheckIsMeant(Link& source, Link& target, const Control& latest, const Scope& named) {
+  const bool unnamed = named == Scope();
+  const bool matches = latest.Moves(named);
+  if (latest.stage != Stage::kFinished) {
+    if (!unnamed && !matches) throw Halt("the mirror under way is of {}", latest.Describe());
+    return;
+  }
+  const bool is_repeat = unnamed && !latest.reported && latest.scope.where.empty();
+  if (!(matches || is_repeat) || !StillBlocks(source, latest) || OthersBlock(target, latest)) {
+    throw Halt("no mirror to this target is under way. The last one, of {}, had already finished",
+               latest.Describe());
+  }
+}
+
 Control BeginPause(Link& source, Link& target, const std::string& id) {
   // MongoDB's one block may be another mirror's, or an operator's.
   const bool blocked = !source.set().is_underway && !source.Blocks().empty();
@@ -66,10 +82,12 @@ Control RequireMirror(Link& source, Link& target) {
   return control;
 }
 
-std::optional<Clock::duration> Finish(Link& source, Link& target,
+std::optional<Clock::duration> Finish(Link& source, Link& target, const Scope& named,
                                       std::chrono::milliseconds longest_pause,
                                       const std::function<void(const Status&)>& show) {
-  const std::string id = RequireMirror(source, target).id;
+  const Control latest = RequireMirror(source, target);
+  CheckIsMeant(source, target, latest, named);
+  const std::string& id = latest.id;
   Control control = Update(target, id, [&](Control& now) {
     if (now.stage != Stage::kRunning && now.stage != Stage::kReady) return false;
     now.stage = Stage::kComparing;
@@ -109,7 +127,9 @@ std::optional<Clock::duration> Finish(Link& source, Link& target,
                control.stage == Stage::kRunning ? control.failure : "the mirror was aborted");
   }
   OpenTarget(target, id);
-  return paused_at ? std::optional(Clock::now() - *paused_at) : std::nullopt;
+  const Clock::time_point opened = Clock::now();
+  Update(target, id, [](Control& now) { return !std::exchange(now.reported, true); });
+  return paused_at ? std::optional(opened - *paused_at) : std::nullopt;
 }
 
 Control FailFinish(Link& source, Link& target, const std::string& id, std::string_view why,

@@ -19,7 +19,8 @@ Control RequireMirror(Link& source, Link& target);
 
 // Has `run` compare the sets and stop the source, and then opens the target. Returns about how long
 // neither took writes, if it saw that. If it throws Halt, the source takes writes again.
-std::optional<Clock::duration> Finish(Link& source, Link& target,
+// `named` is the scope that the operator gave, if any.
+std::optional<Clock::duration> Finish(Link& source, Link& target, const Scope& named,
                                       std::chrono::milliseconds longest_pause,
                                       const std::function<void(const Status&)>& show);
 

@@ -90,7 +90,7 @@ void PlanShared(View original, const Indexes& copies, IndexSteps& steps) {
   };
   if (std::ranges::any_of(copies, serves)) return;
   if (unique || ExpiryOf(original) || std::ranges::any_of(copies, clashes)) {
-    steps.lacking.emplace_back(NameOf(original));
+    steps.unequal.emplace(NameOf(original));
   } else {
     steps.create.push_back(ToCreate(original, false, {}));
   }
@@ -129,6 +129,12 @@ bool SameView(View a, View b) {
 IndexSteps PlanIndexes(const Indexes& originals, const Indexes& copies, const IndexRules& rules) {
   IndexSteps steps;
   for (const View copy : copies) {
+    const auto expires_alike = [&](View original) {
+      return SameEntries(copy, original) && ExpiryOf(copy) == ExpiryOf(original);
+    };
+    if (rules.only_add && ExpiryOf(copy) && std::ranges::none_of(originals, expires_alike)) {
+      steps.unequal.emplace(NameOf(copy));
+    }
     if (!rules.only_add &&
         std::ranges::none_of(originals, [&](View original) { return CanBecome(copy, original); })) {
       steps.drop.emplace_back(NameOf(copy));

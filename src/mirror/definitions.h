@@ -2,6 +2,7 @@
 // them. The servers spell equal definitions differently. No I/O.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,9 +33,9 @@ struct IndexSteps {
 
   std::vector<std::string> drop;
   Indexes create;
-  Indexes modify;                    // Each is the `index` of a collMod.
-  Indexes held_expiry;               // The same, for once the target is opened.
-  std::vector<std::string> lacking;  // What a shared collection would need, and may not be given.
+  Indexes modify;                 // Each is the `index` of a collMod.
+  Indexes held_expiry;            // The same, for once the target is opened.
+  std::set<std::string> unequal;  // Those that matter, and that `only_add` keeps unequal.
 };
 
 // Once these steps are taken there may be more.

@@ -13,6 +13,8 @@ using bson::Type;
 
 // An idle stream answers this often. A pause of the source's writes lasts at least as long.
 constexpr int kPollMs = 25;
+// One stream of MongoDB gives 50,000 changes a second. See journal/design/mirror.md.
+constexpr size_t kMongoDbLanes = 2;
 constexpr int kBatchEvents = 10'000;
 // Past this, the stream waits for the mirror.
 constexpr size_t kMaxBytes = 8 << 20;
@@ -32,13 +34,31 @@ uint64_t TimeOf(bson::View token) {
   return time;
 }
 
+bson::Document ShareStage(size_t lane, size_t lanes) {
+  bson::Builder stage;
+  stage.Open("$match").OpenArray("$or").PushOpen().Add("operationType", "invalidate").Close();
+  stage.PushOpen().Open("$expr").OpenArray("$eq").Push(lane).PushOpen().OpenArray("$mod");
+  stage.Push(Command("$tsIncrement", "$clusterTime").Finish()).Push(lanes).Close().Close();
+  return stage.Close().Close().Close().Close().Close().Finish();
+}
+
 }  // namespace
 
-Feed::Feed(const Set& source, const Scope& scope, Checkpoint from)
+Feed::Feed(const Set& source, const Scope& scope, const Checkpoint& from)
     : source_(source),
-      scope_{.database = scope.database},
-      position_(std::move(from)),
-      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+      database_(scope.database),
+      start_time_(from.time),
+      lanes_(source.is_underway ? 1 : kMongoDbLanes),
+      time_(from.time) {
+  for (size_t lane = 0; lane < lanes_.size(); ++lane) {
+    if (!from.tokens.empty()) lanes_[lane].token = from.tokens.at(lane);
+    threads_.emplace_back([this, lane](const std::stop_token& stop) { Run(lane, stop); });
+  }
+}
+
+bool Feed::HasChanges() const {
+  return changes_ && std::ranges::count(lanes_, uint64_t{0}, &Lane::passed) == 0;
+}
 
 bool Feed::HasLostHistory(const Error& error) {
   constexpr Code kCappedPositionLost{136};
@@ -48,69 +68,75 @@ bool Feed::HasLostHistory(const Error& error) {
 
 std::optional<Changes> Feed::Take(Clock::duration patience) {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, patience, [this] { return changes_ || error_; });
+  changed_.wait_for(lock, patience, [this] { return HasChanges() || error_; });
   changed_.notify_all();
-  if (!changes_ && error_) throw Error(*std::exchange(error_, std::nullopt));
+  if (error_) throw Error(*error_);
+  if (!HasChanges()) return std::nullopt;
+  changes_->end.time = time_;
+  for (const Lane& lane : lanes_) changes_->end.tokens.push_back(lane.token);
+  changes_->passed = std::ranges::min_element(lanes_, {}, &Lane::passed)->passed;
+  changes_->as_of_ms = std::ranges::min_element(lanes_, {}, &Lane::as_of_ms)->as_of_ms;
   bytes_ = 0;
   return std::exchange(changes_, std::nullopt);
 }
 
-void Feed::Run(const std::stop_token& stop) {
+void Feed::Run(size_t lane, const std::stop_token& stop) {
   NameThread("mirror-feed");
   Link source(source_, stop);
   do {
     try {
-      Follow(source, stop);
+      Follow(lane, source, stop);
     } catch (const Error& error) {
       if (client::MayRetry(error) || error.code() == Code::kCursorNotFound ||
           error.code() == Code::kCursorKilled || error.code() == Code::kInterrupted)
         continue;
-      std::unique_lock lock(mutex_);
+      const std::lock_guard lock(mutex_);
       error_ = error;
       changed_.notify_all();
-      changed_.wait(lock, stop, [this] { return !error_; });
+      return;
     }
   } while (Sleep(stop, kRetryPause));
 }
 
 // Returns when a dropped database has ended the stream, or its member no longer leads.
-void Feed::Follow(Link& source, const std::stop_token& stop) {
+void Feed::Follow(size_t lane, Link& source, const std::stop_token& stop) {
   bson::Builder open = Command("aggregate", 1);
   open.Open("cursor").Add("batchSize", kBatchEvents).Close().OpenArray("pipeline");
   open.PushOpen().Open("$changeStream").Add("showExpandedEvents", true);
-  if (scope_.database.empty()) open.Add("allChangesForCluster", true);
-  position_.token.empty() ? open.Add("startAtOperationTime", bson::Timestamp{position_.time})
-                          : open.Add("startAfter", position_.token);
-  open.Close().Close().PushOpen().Open("$project");
+  if (database_.empty()) open.Add("allChangesForCluster", true);
+  lanes_[lane].token.empty() ? open.Add("startAtOperationTime", bson::Timestamp{start_time_})
+                             : open.Add("startAfter", lanes_[lane].token);
+  open.Close().Close();
+  if (lanes_.size() > 1) open.Push(ShareStage(lane, lanes_.size()));
+  open.PushOpen().Open("$project");
   for (const char* field :
        {"operationType", "clusterTime", "wallTime", "collectionUUID", "ns", "to", "documentKey"}) {
     open.Add(field, 1);
   }
-  client::Cursor cursor(source, scope_.database.empty() ? "admin" : scope_.database,
+  client::Cursor cursor(source, database_.empty() ? "admin" : database_,
                         open.Close().Close().Close().Finish());
   const bson::Document more = Command("batchSize", kBatchEvents).Add("maxTimeMS", kPollMs).Finish();
   do {
-    Keep(cursor, stop);
+    Keep(lanes_[lane], cursor, stop);
   } while (cursor.address() == source.Leader() && cursor.Advance(more));
 }
 
-void Feed::Keep(const client::Cursor& cursor, const std::stop_token& stop) {
+void Feed::Keep(Lane& lane, const client::Cursor& cursor, const std::stop_token& stop) {
   const int64_t now_ms = WallMillis();
   const bson::View token = ToDocument(cursor["postBatchResumeToken"]);
   const uint64_t passed = TimeOf(token);
   std::unique_lock lock(mutex_);
-  if (!changed_.wait(lock, stop, [this] { return bytes_ < kMaxBytes; })) return;
-  Changes& changes = changes_ ? *changes_ : changes_.emplace(Changes{.end = position_});
-  changes.as_of_ms = std::min(now_ms, static_cast<int64_t>(passed >> 32) * 1000 -
-                                          source_.clock_ahead_ms + kLongestSilenceMs);
-  for (const bson::Element& event : cursor.batch()) Keep(ToDocument(event), changes);
-  position_.token = bson::Document(token);
-  changes.end = position_;
-  changes.passed = passed;
+  if (!changed_.wait(lock, stop, [&] { return bytes_ < kMaxBytes || lane.passed == 0; })) return;
+  Changes& changes = changes_ ? *changes_ : changes_.emplace();
+  lane.as_of_ms = std::min(now_ms, static_cast<int64_t>(passed >> 32) * 1000 -
+                                       source_.clock_ahead_ms + kLongestSilenceMs);
+  for (const bson::Element& event : cursor.batch()) Keep(lane, ToDocument(event), changes);
+  lane.token = bson::Document(token);
+  lane.passed = passed;
   changed_.notify_all();
 }
 
-void Feed::Keep(bson::View event, Changes& changes) {
+void Feed::Keep(Lane& lane, bson::View event, Changes& changes) {
   const auto database = [&](std::string_view field) {
     const auto ns = bson::Optional(event, field, bson::ToDocument);
     return ns ? ToString(Field(*ns, "db")) : std::string_view();
@@ -118,9 +144,9 @@ void Feed::Keep(bson::View event, Changes& changes) {
   const bson::Value time = event["clusterTime"];
   const bson::Value wall = event["wallTime"];
   if (!time.is(Type::kTimestamp)) Fail(Code::kProtocolError, "a change has no cluster time");
-  if (wall.is(Type::kDate)) changes.as_of_ms = wall.AsDate() - source_.clock_ahead_ms;
+  if (wall.is(Type::kDate)) lane.as_of_ms = wall.AsDate() - source_.clock_ahead_ms;
   if (!Scope().Covers(database("ns")) && event["to"].missing()) return;
-  position_.time = std::max(position_.time, time.AsTimestamp());
+  time_ = std::max(time_, time.AsTimestamp());
   ++changes.count;
   bytes_ += kIdOverheadBytes;
   const auto key = bson::Optional(event, "documentKey", bson::ToDocument);

@@ -1,5 +1,4 @@
-// Reads the source's change stream on a thread of its own, and keeps only what has changed: not
-// how.
+// Reads the source's change streams in the background, and keeps only what has changed: not how.
 #pragma once
 
 #include <condition_variable>
@@ -30,30 +29,40 @@ struct Changes {
 
 class Feed {
  public:
-  Feed(const Set& source, const Scope& scope, Checkpoint from);
+  Feed(const Set& source, const Scope& scope, const Checkpoint& from);
 
   // What has come since the last call. Nothing if the source gave no news within `patience`. It
-  // outlasts failovers, but throws any other error of the stream, and tries again at the next call.
+  // outlasts failovers, but throws any other error of the stream.
   std::optional<Changes> Take(Clock::duration patience);
 
   static bool HasLostHistory(const Error& error);
 
  private:
-  void Run(const std::stop_token& stop);
-  void Follow(Link& source, const std::stop_token& stop);
-  void Keep(const client::Cursor& cursor, const std::stop_token& stop);
-  void Keep(bson::View event, Changes& changes);
+  // A stream of a share of the changes. Their order does not matter.
+  struct Lane {
+    bson::Document token;
+    uint64_t passed = 0;
+    int64_t as_of_ms = 0;
+  };
+
+  bool HasChanges() const;
+  void Run(size_t lane, const std::stop_token& stop);
+  void Follow(size_t lane, Link& source, const std::stop_token& stop);
+  void Keep(Lane& lane, const client::Cursor& cursor, const std::stop_token& stop);
+  void Keep(Lane& lane, bson::View event, Changes& changes);
 
   const Set source_;
-  const Scope scope_;
-  Checkpoint position_;  // The thread's own.
+  const std::string database_;
+  const uint64_t start_time_;
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
+  std::vector<Lane> lanes_;  // Each thread may read its own without the lock.
+  uint64_t time_;            // Of the latest change.
   std::optional<Changes> changes_;
   size_t bytes_ = 0;
   std::optional<Error> error_;
-  std::jthread thread_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace underway::mirror

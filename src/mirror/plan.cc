@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bson/compare.h"
 #include "mirror/schema.h"
 #include "mirror/trials.h"
 #include "mirror/users.h"
@@ -46,30 +47,42 @@ void CheckRoom(Link& target, const Listing& copies, Plan& plan) {
   }
 }
 
-void CheckBlocks(Link& target, Plan& plan) {
-  const Scope& scope = plan.control.scope;
+bool Overlap(const Scope& a, const Scope& b) {
+  const bool other_firms =
+      !a.where.empty() && !b.where.empty() && bson::Compare(a.where, b.where) != 0;
+  return !other_firms && (a.database.empty() || b.Covers(a.database)) &&
+         (b.database.empty() || a.Covers(b.database));
+}
+
+void CheckBlocks(Link& source, Link& target, Plan& plan) {
   for (const catalog::WriteBlock& block : target.Blocks()) {
-    const Scope& other = block.scope;
-    if (block.name.empty() || plan.control.Moves(other)) continue;
-    if ((other.database.empty() || scope.Covers(other.database)) &&
-        (other.where.empty() || scope.where.empty() || other.where == scope.where)) {
-      plan.obstacles.push_back(
-          {"the target refuses writes to some of this data, which has moved away from it",
-           fmt::format(
-               R"(Use that mirror's --db and --where, or run {{liftWriteBlock: "{}"}} there.)",
-               block.name)});
-    }
+    if (block.name.empty() || plan.control.Moves(block.scope) ||
+        !Overlap(plan.control.scope, block.scope))
+      continue;
+    plan.obstacles.push_back(
+        {"the target refuses writes to some of this data, which has moved away from it",
+         fmt::format(
+             R"(Use that mirror's --db and --where, or run {{liftWriteBlock: "{}"}} there.)",
+             block.name)});
+  }
+  if (const auto name = OthersBlock(source, plan.control)) {
+    plan.obstacles.push_back(
+        {std::string(kNotTheWriter),
+         fmt::format(
+             R"(Mirror it from the set that does. If none should, run {{liftWriteBlock: "{}"}} in the source.)",
+             *name)});
   }
 }
 
 void CheckSharedIndexes(Link& source, Link& target, const Listing& originals, Plan& plan) {
+  Listing copies = List(target, plan.control.scope);
   for (const auto& [name, original] : originals) {
     const Namespace ns = Namespace::Parse(name);
-    if (original.is_view || !target.HasMatch(ns, {})) continue;
+    if (original.is_view || copies[name].uuid.empty()) continue;
     const IndexSteps steps = PlanIndexes(ListIndexes(source, ns), ListIndexes(target, ns),
                                          {.only_add = true, .shared = true});
-    for (const std::string& index : steps.lacking) {
-      plan.obstacles.push_back({DescribeLacking(ns, index), "Create it there first."});
+    for (const std::string& index : steps.unequal) {
+      plan.obstacles.push_back({DescribeUnequal(ns, index), "Make it the same in both first."});
     }
   }
 }
@@ -98,6 +111,11 @@ void CheckUsers(Link& source, Link& target, Plan& plan) {
 
 void NoteLimitsOfBlock(Link& source, Plan& plan) {
   if (source.set().is_underway) return;
+  if (!source.Blocks().empty()) {
+    plan.notes.emplace_back(
+        "The source already refuses writes. Make sure that this data has not moved to another "
+        "set.");
+  }
   if (!plan.control.scope.database.empty()) {
     plan.notes.emplace_back(
         "`mirror finish` stops the writes to every database of a MongoDB source.");
@@ -117,7 +135,7 @@ void Check(Link& source, Link& target, const Options& options, Plan& plan) {
     CheckRoom(target, copies, plan);
     if (originals.empty()) plan.notes.emplace_back("The source has no such collections yet.");
   }
-  CheckBlocks(target, plan);
+  CheckBlocks(source, target, plan);
   TryDefinitions(source, target, originals, plan.obstacles);
   if (!options.scope.where.empty()) return CheckSharedIndexes(source, target, originals, plan);
   if (options.scope.database.empty()) CheckAdminDatabase(source, plan);
@@ -126,6 +144,13 @@ void Check(Link& source, Link& target, const Options& options, Plan& plan) {
 }
 
 }  // namespace
+
+std::optional<std::string> OthersBlock(Link& link, const Control& control) {
+  for (const catalog::WriteBlock& block : link.Blocks()) {
+    if (!control.HasSet(block) && Overlap(control.scope, block.scope)) return block.name;
+  }
+  return std::nullopt;
+}
 
 bool StillBlocks(Link& source, const Control& finished) {
   return std::ranges::any_of(source.Blocks(), std::bind_front(&Control::HasSet, &finished));

@@ -35,6 +35,11 @@ struct Plan {
 // It changes nothing that lasts. A mirror that resumes is checked for obstacles only if `thorough`.
 Plan MakePlan(Link& source, Link& target, const Options& options, bool thorough);
 
+// The name of another mirror's block on some of this one's data. MongoDB's cannot be told apart.
+std::optional<std::string> OthersBlock(Link& link, const Control& control);
+inline constexpr std::string_view kNotTheWriter =
+    "another mirror moves or has moved some of this data, so the source does not take its writes";
+
 // Whether the old source still refuses writes, as the mirror that finished left it.
 bool StillBlocks(Link& source, const Control& finished);
 

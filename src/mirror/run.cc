@@ -115,6 +115,7 @@ class Runner {
     const uint64_t time = source_.SetBlock(control_.SourceBlock());
     CopyWriteResults();
     if (HasJobs(source_, own_.scope)) return GiveUp("a job began in the source just then");
+    if (source_.set().is_underway && OthersBlock(source_, own_)) return GiveUp(kNotTheWriter);
     // A build may have committed in between.
     pause_->time = source_.set().is_underway ? source_.CommittedTime() : time;
     list_at_ = {};

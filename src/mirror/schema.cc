@@ -213,10 +213,9 @@ std::vector<Pair> MatchCollections(Link& source, Link& target, const Scope& scop
   return Matcher(source, target, scope, on_move).Run(known);
 }
 
-std::string DescribeLacking(const Namespace& ns, std::string_view index) {
-  return fmt::format(
-      "the target lacks the index {} of {} as the source has it, and it would affect other firms",
-      index, ns.Full());
+std::string DescribeUnequal(const Namespace& ns, std::string_view index) {
+  return fmt::format("the sets differ in the index {} of {}, and a change would affect other firms",
+                     index, ns.Full());
 }
 
 Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const IndexRules& rules) {
@@ -224,8 +223,9 @@ Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const Inde
   const Indexes originals = ListIndexes(source, ns);
   for (int round = 0; round < kMostRounds; ++round) {
     const IndexSteps steps = PlanIndexes(originals, ListIndexes(target, ns), rules);
-    if (!steps.lacking.empty()) {
-      Fail(Code::kIndexNotFound, "{}: create it there", DescribeLacking(ns, steps.lacking.front()));
+    if (!steps.unequal.empty()) {
+      Fail(Code::kIndexNotFound, "{}: make it the same in both",
+           DescribeUnequal(ns, *steps.unequal.begin()));
     }
     if (steps.empty()) return steps.held_expiry;
     for (const std::string& name : steps.drop) {

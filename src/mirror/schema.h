@@ -39,7 +39,7 @@ std::vector<Pair> MatchCollections(Link& source, Link& target, const Scope& scop
 
 // Waits until the indexes are built. Returns IndexSteps::held_expiry.
 Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const IndexRules& rules);
-std::string DescribeLacking(const Namespace& ns, std::string_view index);
+std::string DescribeUnequal(const Namespace& ns, std::string_view index);
 
 // Whether the source has a build that might commit after its writes are blocked, or a large
 // statement that a block would cut short.

@@ -21,6 +21,7 @@ void Fields(Control& control, auto&& field) {
   field("blocksSource", control.blocks_source);
   field("failure", control.failure);
   field("agreedAt", control.agreed_at);
+  field("reported", control.reported);
   field("removed", control.removed);
 }
 
@@ -44,7 +45,7 @@ void Fields(Contents& contents, auto&& field) {
 
 void Fields(Checkpoint& checkpoint, auto&& field) {
   field("time", checkpoint.time);
-  field("token", checkpoint.token);
+  field("tokens", checkpoint.tokens);
 }
 
 void Fields(Status& status, auto&& field) {

@@ -52,6 +52,7 @@ struct Control {
   bool blocks_source = false;  // This mirror may have blocked it.
   std::string failure;         // Of the last finish.
   uint64_t agreed_at = 0;      // The target's cluster time.
+  bool reported = false;       // `finish` has said that it passed.
   bool removed = false;        // The source's copy may be gone.
 };
 
@@ -78,8 +79,8 @@ struct Contents {
 
 // Every change before it has reached the target, or is among what the saved Contents leave to do.
 struct Checkpoint {
-  uint64_t time = 0;     // Of the last change, or of the start.
-  bson::Document token;  // Empty until the change stream has given one.
+  uint64_t time = 0;                   // Of the last change, or of the start.
+  std::vector<bson::Document> tokens;  // Of each change stream. None at the start.
 };
 
 // For display, and to show that `run` is alive.

@@ -112,23 +112,48 @@ def test_a_move_stops_rather_than_harm_the_target(mirror, trouble):
 def test_check_finds_what_a_shared_collection_lacks_or_has(mirror):
     old, new = shops(mirror)
     old.c.create_index("email", unique=True, sparse=True)
+    new.c.create_index("at", expireAfterSeconds=60)
     new.c.insert_one(dict(FIRM))
     result = mirror.command("check", *WHERE, check=False)
     assert result.returncode == 1
-    assert "email_1" in result.stdout and "documents of this firm" in result.stdout
+    assert all(each in result.stdout for each in ("email_1", "at_1", "documents of this firm"))
 
 
 def test_only_other_firms_documents_expire_in_the_target(mirror):
     old, new = shops(mirror)
-    new.c.create_index("at", expireAfterSeconds=0)
-    expired = {"$set": {"at": datetime.datetime(2000, 1, 1)}}
-    old.c.update_one({"_id": "42-0"}, expired)
-    mirror.start().following()
-    new.c.update_one({"_id": "2-0"}, expired)
+    for db, name in ((old, "42-0"), (new, "2-0")):
+        db.c.create_index("at", expireAfterSeconds=2**31 - 1)
+        db.c.update_one({"_id": name}, {"$set": {"at": datetime.datetime(2020, 1, 1)}})
+    mirror.start().following().stop()
+    new.command("collMod", "c", index={"name": "at_1", "expireAfterSeconds": 0})
     wait_until(lambda: not new.c.find_one("2-0"))
     assert new.c.find_one("42-0")
+    result = mirror.start().try_finish()
+    assert result.returncode == 1 and "at_1" in result.stderr
+    assert new.c.find_one("42-0")
+
+
+def test_finish_does_not_pass_on_the_strength_of_an_earlier_move(mirror):
+    mirror.start().following()
+    assert mirror.command("finish", "--where", '{"firm": 1}', check=False).returncode == 1
     mirror.finish()
-    wait_until(lambda: not new.c.find_one("42-0"))
+    assert "had already finished" in mirror.try_finish().stderr
+    mirror.command("finish", *WHERE)
+    admin = mirror.source.client.admin
+    (block,) = admin.command("listWriteBlocks")["cursor"]["firstBatch"]
+    admin.command("liftWriteBlock", block["name"])
+    assert mirror.command("finish", *WHERE, check=False).returncode == 1
+
+
+def test_a_firm_cannot_leave_one_set_for_two(mirror, make_set, make_mirror):
+    rival = make_mirror(mirror.source, make_set(1), *WHERE).start().following()
+    mirror.start().following().finish()
+    result = rival.try_finish()
+    assert result.returncode == 1 and "another mirror" in result.stderr
+    rival.command("abort", "--discard")
+    assert "another mirror" in rival.command("check", *WHERE, check=False).stdout
+    with refused(BLOCKED):
+        mirror.source.client.shop.c.delete_one(FIRM)
 
 
 def test_a_write_that_is_retried_across_the_move_runs_once(make_set, make_mirror, tmp_path):

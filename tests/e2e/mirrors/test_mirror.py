@@ -272,6 +272,7 @@ def test_a_dropped_database_is_followed(source, target, make_mirror):
     mirror.wait_until(lambda: target.client.shop.new.count_documents({}) == 10)
     source.client.shop.new.delete_one({})
     mirror.finish()
+    assert "history" not in mirror.log()
     assert_equal(mirror)
 
 
