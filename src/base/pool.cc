@@ -1,6 +1,8 @@
 #include "base/pool.h"
 
 #include <pthread.h>
+#include <sched.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -46,6 +48,11 @@ struct ParallelLoop {
 
 void NameThread(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, 15).c_str());
+  // A thread inherits its starter's cores, which may be a single one. The main thread has them all.
+  cpu_set_t cores;
+  if (sched_getaffinity(getpid(), sizeof cores, &cores) == 0) {
+    sched_setaffinity(0, sizeof cores, &cores);
+  }
 }
 
 bool Sleep(const std::stop_token& stop, Clock::duration duration) {

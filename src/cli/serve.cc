@@ -15,6 +15,7 @@
 #include "member/member.h"
 #include "query/profile.h"
 #include "runtime/machine.h"
+#include "runtime/placement.h"
 #include "store/store.h"
 #include "tls/address.h"
 #include "web/monitoring.h"
@@ -115,6 +116,7 @@ void Serve(ServeOptions options) {
         web::Monitoring(member, login ? &service.users() : nullptr));
   }
   server->Start();
+  const auto placement = runtime::KeepThreadsPlaced(member.store().scheduler());
   LogInfo("underway {} serves set {} on {}", UNDERWAY_VERSION, options.member.set_name,
           options.server.address);
 

@@ -40,7 +40,10 @@ class UpkeepCollectorFactory : public rocksdb::TablePropertiesCollectorFactory {
       bytes_ += kBytesPerKey + value.size();
       if (bytes_ >= kBytesPerYield) {
         bytes_ = 0;
-        if (!task_) task_.emplace(scheduler_, priority_);
+        if (!task_) {
+          task_.emplace(scheduler_, priority_,
+                        runtime::Task::Options{.idles = scheduler_.owns_busy_cores()});
+        }
         runtime::Yield();
       }
       return {};

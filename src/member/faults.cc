@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/logging.h"
+#include "base/pool.h"
 #include "log/mark.h"
 #include "log/scan.h"
 #include "member/directory_lock.h"
@@ -40,6 +41,7 @@ void StartAgain() {
   std::this_thread::sleep_until(kStarted + kLeastLifetime);
   if (stopping) return;
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  NameThread("restart");  // The program would keep this thread's cores.
   execv(binary.c_str(), pointers.data());
 }
 

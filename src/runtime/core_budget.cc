@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "runtime/arrears.h"
+
 namespace underway::runtime {
 namespace {
 
@@ -16,10 +18,20 @@ constexpr double kHeadroom = 0.15;
 constexpr double kFlushHeadroom = 1;
 // A job in the idle class uses only what upkeep leaves, so upkeep makes room for it to use more.
 constexpr double kJobLead = 2;
+// Times what is spare, so that work in the idle class does not sleep through a gap.
+constexpr double kIdlingLead = 2;
 // Of all cores.
 constexpr double kUrgentFloor = 1.0 / 3;
 constexpr double kFlushFloor = 1.0 / 8;
+constexpr double kHurriedFlushFloor = 1.0 / 6;
+constexpr double kHurriedUpkeepFloor = 1.0 / 8;
+constexpr double kJobFloor = 1.0 / 16;
 constexpr double kUpkeepFloor = 1.0 / 16;
+// For this long a job comes before upkeep that is not urgent. Most builds have ended by then, and a
+// memtable takes longer to fill. Jobs must rest several times as long to earn that again.
+constexpr Seconds kSprint{1.5};
+constexpr double kRestPerSprint = 2;
+constexpr double kFloorInSprint = 1.0 / 64;
 constexpr Seconds kUseMemory{0.05};
 
 constexpr double kLeastShare = 0.25;
@@ -39,11 +51,14 @@ Deadline CoreBudget::Charge(Priority priority, Clock::time_point now, Seconds us
 
 void CoreBudget::ObserveUse(Seconds used, Seconds elapsed) {
   const double weight = std::min(1.0, elapsed / kUseMemory);
+  const bool job_ran = of(Priority::kJob).used > kFloorInSprint * elapsed;
   for (Account& account : accounts_) {
     used -= account.used;
     account.use = std::lerp(account.use, std::exchange(account.used, {}) / elapsed, weight);
   }
   requests_use_ = std::lerp(requests_use_, std::max(0.0, used / elapsed), weight);
+  job_time_ = std::clamp(job_time_ + (job_ran ? elapsed : -elapsed / kRestPerSprint),
+                         Seconds::zero(), 2 * kSprint);
 }
 
 // The share doubles in a second without pressure, and halves in one for each unit past 1.
@@ -52,18 +67,35 @@ void CoreBudget::ObserveQueue(double pressure, Seconds elapsed) {
   share_ = std::clamp(share_ * std::exp2(doublings), kLeastShare, 1.0);
 }
 
+bool CoreBudget::JobSprints() const {
+  return job_time_ < kSprint && use(Priority::kJob) > kFloorInSprint;
+}
+
+double CoreBudget::floor(Priority priority) const {
+  if (priority == Priority::kUrgentUpkeep) return kUrgentFloor * cores_;
+  if (priority == Priority::kJob) return kJobFloor * cores_;
+  if (hurried_)
+    return (priority == Priority::kFlush ? kHurriedFlushFloor : kHurriedUpkeepFloor) * cores_;
+  return (JobSprints() ? kFloorInSprint : kUpkeepFloor) * cores_;
+}
+
 double CoreBudget::rate(Priority priority) const {
+  const double least = floor(priority);
   const double spare = cores_ - requests_use_;
   const double headroom = kHeadroom * requests_use_;
-  if (priority == Priority::kUrgentUpkeep) return std::max(spare - headroom, kUrgentFloor * cores_);
+  if (priority == Priority::kUrgentUpkeep) return std::max(spare - headroom, least);
+  if (accounts_[static_cast<size_t>(priority)].repaying) return Arrears::kRepayingPace * least;
+  const double jobs_want = kJobLead * use(Priority::kJob);
   if (priority == Priority::kFlush) {
-    return std::max(spare - kFlushHeadroom * requests_use_, kFlushFloor * cores_);
+    const double usual =
+        std::max(idling_ ? kIdlingLead * spare : spare - kFlushHeadroom * requests_use_,
+                 kFlushFloor * cores_);
+    return JobSprints() ? std::max(std::min(usual, spare - jobs_want), least) : usual;
   }
   const double left = spare - use(Priority::kUrgentUpkeep) - use(Priority::kFlush);
   if (priority == Priority::kJob)
-    return std::max(jobs_starved_ ? 0 : share_ * left, kJobFloor * cores_);
-  return std::max(share_ * (left - headroom) - kJobLead * use(Priority::kJob),
-                  kUpkeepFloor * cores_);
+    return std::max((idling_ ? kIdlingLead : 1) * share_ * left, least);
+  return std::max(share_ * (left - headroom) - jobs_want, least);
 }
 
 }  // namespace underway::runtime

@@ -19,8 +19,8 @@ enum class Priority {
   kUpkeep,
 };
 
-// Of all cores.
-inline constexpr double kJobFloor = 1.0 / 16;
+inline constexpr std::array kPriorities = {Priority::kUrgentUpkeep, Priority::kFlush,
+                                           Priority::kJob, Priority::kUpkeep};
 
 class CoreBudget {
  public:
@@ -33,26 +33,39 @@ class CoreBudget {
   // See QueueTime::pressure.
   void ObserveQueue(double pressure, Seconds elapsed);
 
-  // Then others fill the cores, and jobs have left the idle class. Whatever more than their floor
-  // they took would come from those others, which may be members too.
-  void SetJobsStarved(bool starved) { jobs_starved_ = starved; }
+  // Then others fill the cores, and it has left the idle class. Whatever it took past its arrears
+  // would come from those others, which may be members too.
+  void SetRepaying(Priority priority, bool repaying) { of(priority).repaying = repaying; }
+
+  // Upkeep has fallen behind, so its floors are higher.
+  void SetHurried(bool hurried) { hurried_ = hurried; }
+  // Background work is in the idle class, on cores that are all the member's. There the kernel
+  // finds the gaps between requests better than any rate does.
+  void SetIdling(bool idling) { idling_ = idling; }
 
   // In cores.
   double rate(Priority priority) const;
+  // What it is sure to get, whatever else wants the cores.
+  double floor(Priority priority) const;
 
  private:
   struct Account {
     TokenBucket bucket{std::chrono::milliseconds(1)};
     Seconds used{};  // Since ObserveUse.
     double use = 0;  // In cores, of late.
+    bool repaying = false;
   };
+  Account& of(Priority priority) { return accounts_[static_cast<size_t>(priority)]; }
+  bool JobSprints() const;
   double use(Priority priority) const { return accounts_[static_cast<size_t>(priority)].use; }
 
   double cores_ = 1;
   std::array<Account, 4> accounts_;
   double requests_use_ = 0;
-  bool jobs_starved_ = false;
-  double share_ = 1;  // Of what requests leave.
+  bool hurried_ = false;
+  bool idling_ = false;
+  Seconds job_time_{};  // For which jobs have lately run.
+  double share_ = 1;    // Of what requests leave.
 };
 
 }  // namespace underway::runtime

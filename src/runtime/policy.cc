@@ -18,13 +18,11 @@ void Policy::SetCeilings(const Machine& machine) {
   for (const Direction way : {kRead, kWrite}) disk_[way].SetCeiling(machine.disk[way]);
 }
 
-void Policy::ObserveWaits(const Waits& waits, Seconds elapsed, bool starved) {
+void Policy::ObserveWaits(const Waits& waits, Seconds elapsed) {
   const bool job_ran = std::exchange(job_ran_, false);
   socket_.Observe(waits.socket, elapsed, job_ran);
-  const double pressure = starved || waits.apply_lag > kMostApplyLag
-                              ? kUnlimited
-                              : socket_.pressure() / kSocketTolerance;
-  cores_.SetJobsStarved(starved);
+  const double pressure =
+      waits.apply_lag > kMostApplyLag ? kUnlimited : socket_.pressure() / kSocketTolerance;
   // After a time without background work, the waits are not its doing.
   cores_.ObserveQueue(elapsed > 10 * kWaitsInterval ? 0 : pressure, elapsed);
 

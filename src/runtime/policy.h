@@ -32,8 +32,8 @@ class Policy {
 
   // The whole process's, since the last call.
   void ObserveUse(Seconds used, Seconds elapsed) { cores_.ObserveUse(used, elapsed); }
-  // `starved`: the cores are so full that jobs have had to leave the idle class.
-  void ObserveWaits(const Waits& waits, Seconds elapsed, bool starved = false);
+  void ObserveWaits(const Waits& waits, Seconds elapsed);
+  CoreBudget& cores() { return cores_; }
 
   // Both return when the thread may go on. A transfer that is `exempt` is counted but need not
   // wait.

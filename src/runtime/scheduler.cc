@@ -2,14 +2,12 @@
 
 #include <utility>
 
+#include "runtime/idle_class.h"
+
 namespace underway::runtime {
 namespace {
 
 constexpr std::chrono::seconds kHurry{10};
-// Most shortages are brief, as when a flush meets a compaction. One that comes back will last.
-constexpr std::chrono::seconds kFirstStarvedFor{1};
-constexpr std::chrono::seconds kStarvedFor{10};
-constexpr std::chrono::seconds kStarvedAgainWithin{3};
 constexpr std::chrono::seconds kMachineInterval{3};
 
 std::array<metrics::Gauge, 2> limit_gauges = {
@@ -37,22 +35,32 @@ Seconds ProcessorTime(clockid_t clock) {
 Scheduler::Scheduler(std::function<Machine()> machine, std::function<Waits()> waits)
     : read_machine_(std::move(machine)),
       waits_(std::move(waits)),
+      idle_class_(std::make_unique<IdleClass>(*this)),
       policy_(machine_),
-      used_(ProcessorTime(CLOCK_PROCESS_CPUTIME_ID)) {}
+      used_(ProcessorTime(CLOCK_PROCESS_CPUTIME_ID)) {
+  ShareFloors();
+}
+
+Scheduler::~Scheduler() = default;
 
 void Scheduler::HurryUpkeep() { hurried_until_ = Clock::now() + kHurry; }
 
-void Scheduler::NoteJobsStarved() {
-  const Clock::time_point now = Clock::now();
-  const bool again = now < starved_until_.load() + kStarvedAgainWithin;
-  starved_until_ = now + (again ? kStarvedFor : kFirstStarvedFor);
+void Scheduler::ShareFloors() {
+  policy_.cores().SetHurried(upkeep_hurried());
+  policy_.cores().SetIdling(owns_busy_cores_ && idle_class_->entered());
+  for (const Priority priority : kPriorities) {
+    idle_class_->SetFloor(priority, policy_.cores().floor(priority));
+    policy_.cores().SetRepaying(priority, idle_class_->repaying(priority));
+  }
 }
 
 Deadline Scheduler::ChargeCore(Priority priority, Seconds used) {
   const std::lock_guard lock(mutex_);
   const Clock::time_point now = Clock::now();
   Observe(now);
-  if (priority != Priority::kJob && upkeep_hurried()) priority = Priority::kUrgentUpkeep;
+  if (priority != Priority::kJob && upkeep_hurried() && !idle_class_->repaying(priority)) {
+    priority = Priority::kUrgentUpkeep;
+  }
   return policy_.ChargeCore(priority, now, used);
 }
 
@@ -70,13 +78,14 @@ void Scheduler::Observe(Clock::time_point now) {
   if (now - use_read_at_ < Policy::kUseInterval) return;
   const Seconds before = std::exchange(used_, ProcessorTime(CLOCK_PROCESS_CPUTIME_ID));
   policy_.ObserveUse(used_ - before, now - std::exchange(use_read_at_, now));
+  ShareFloors();
 
   if (now - waits_read_at_ < Policy::kWaitsInterval) return;
   if (now - machine_read_at_ >= kMachineInterval) {
     machine_read_at_ = now;
     policy_.SetCeilings(read_machine_());
   }
-  policy_.ObserveWaits(waits_(), now - std::exchange(waits_read_at_, now), jobs_starved());
+  policy_.ObserveWaits(waits_(), now - std::exchange(waits_read_at_, now));
   for (const Direction direction : {kRead, kWrite}) {
     transfer_bytes_[direction] = policy_.transfer_bytes(direction);
     const double rate = disk_rates_[direction] = policy_.disk_rate(direction);

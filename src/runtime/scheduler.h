@@ -15,6 +15,7 @@
 namespace underway::runtime {
 
 class EventLoop;
+class IdleClass;
 
 // Those that this process's metrics have recorded.
 Waits RecordedWaits();
@@ -25,6 +26,7 @@ class Scheduler {
   explicit Scheduler(
       std::function<Machine()> machine = [] { return Machine::Read(); },
       std::function<Waits()> waits = RecordedWaits);
+  ~Scheduler();
 
   // As it was at the start.
   const Machine& machine() const { return machine_; }
@@ -34,9 +36,9 @@ class Scheduler {
   void HurryUpkeep();
   bool upkeep_hurried() const { return Clock::now() < hurried_until_.load(); }
 
-  // Jobs got too little in the idle class (workers.h). For a while they do without it.
-  void NoteJobsStarved();
-  bool jobs_starved() const { return Clock::now() < starved_until_.load(); }
+  // This member keeps its cores busy, and nothing else does. See placement.h.
+  void SetOwnsBusyCores(bool owns) { owns_busy_cores_ = owns; }
+  bool owns_busy_cores() const { return owns_busy_cores_; }
 
   // In bytes a second, or kUnlimited.
   double disk_rate(Direction direction) const { return disk_rates_[direction]; }
@@ -52,17 +54,19 @@ class Scheduler {
   Deadline ChargeCore(Priority priority, Seconds used);
   Deadline ChargeDisk(Priority priority, Direction direction, DiskUse use, Clock::duration waited);
   void Observe(Clock::time_point now);
+  void ShareFloors();
 
   const std::function<Machine()> read_machine_;
   const Machine machine_ = read_machine_();
   const std::function<Waits()> waits_;
   std::atomic<Deadline> hurried_until_;
-  std::atomic<Deadline> starved_until_;
+  std::atomic<bool> owns_busy_cores_ = false;
   std::array<std::atomic<double>, 2> disk_rates_ = {kUnlimited, kUnlimited};
   std::array<std::atomic<size_t>, 2> transfer_bytes_ = {kTransferBytes, kTransferBytes};
 
   std::once_flag timer_loop_started_;
   std::shared_ptr<EventLoop> timer_loop_;
+  const std::unique_ptr<IdleClass> idle_class_;
 
   std::mutex mutex_;
   Policy policy_;

@@ -10,6 +10,8 @@
 #include <thread>
 #include <utility>
 
+#include "runtime/idle_class.h"
+
 namespace underway::runtime {
 namespace {
 
@@ -40,17 +42,35 @@ Task::Task(Scheduler& scheduler, Priority priority, Options options)
   used_ = ProcessorTime(CLOCK_THREAD_CPUTIME_ID);
   blocks_read_ = ThreadUsage().ru_inblock;
   scheduler_.ChargeCore(priority_, {});
+  EnterIdleClass();
 }
 
 Task::~Task() {
+  LeaveIdleClass();
   if (current == this) current = nullptr;
   if (schedule_file_ >= 0) close(schedule_file_);
 }
 
 Task* Task::Current() { return current; }
 
-Task::Suspension::Suspension() : task_(std::exchange(current, nullptr)) {}
-Task::Suspension::~Suspension() { current = task_; }
+Task::Suspension::Suspension() : task_(std::exchange(current, nullptr)) {
+  if (task_ != nullptr) task_->LeaveIdleClass();
+}
+
+Task::Suspension::~Suspension() {
+  current = task_;
+  if (task_ != nullptr) task_->EnterIdleClass();
+}
+
+void Task::EnterIdleClass() {
+  IdleClass& idle = *scheduler_.idle_class_;
+  const uint64_t earlier = idle.lifts(priority_) - 1;  // It may join while they repay.
+  if (options_.idles && idle.Enter(priority_)) lifts_ = earlier;
+}
+
+void Task::LeaveIdleClass() {
+  if (std::exchange(lifts_, std::nullopt)) scheduler_.idle_class_->Leave(priority_);
+}
 
 void Yield() {
   if (current == nullptr) return;
@@ -61,9 +81,15 @@ void Yield() {
 void Task::EndSlice(Clock::time_point now) {
   const Seconds before = std::exchange(used_, ProcessorTime(CLOCK_THREAD_CPUTIME_ID));
   const Deadline until = scheduler_.ChargeCore(priority_, used_ - before);
+  IdleClass& idle = *scheduler_.idle_class_;
+  const uint64_t lifts = idle.lifts(priority_);
+  const bool repaying = lifts_ && idle.repaying(priority_);
+  if (lifts_ && !repaying && std::exchange(*lifts_, lifts) != lifts) idle.Return(priority_);
+  // On full cores an offer is always taken, which would keep overdue work below its floor.
   if (until > now) {
     SleepUntil(until);
-  } else {
+  } else if (!repaying &&
+             (lifts_ || priority_ != Priority::kFlush || !scheduler_.upkeep_hurried())) {
     sched_yield();
   }
   const Clock::time_point back = Clock::now();

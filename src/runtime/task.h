@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "runtime/scheduler.h"
 
@@ -20,6 +21,8 @@ class Task {
     std::function<bool()> cancelled;
     // From then on it no longer waits for room on the disk. Later work pays for what it moves.
     Deadline overdue = Deadline::max();
+    // It may lose its core for long at any moment, not only where it yields. See idle_class.h.
+    bool idles = false;
   };
 
   // Inside another Task it does nothing.
@@ -58,6 +61,8 @@ class Task {
  private:
   friend void Yield();
 
+  void EnterIdleClass();
+  void LeaveIdleClass();
   void EndSlice(Clock::time_point now);
   Clock::duration WaitedForCore();
   void SleepUntil(Deadline until) const;
@@ -65,6 +70,7 @@ class Task {
   Scheduler& scheduler_;
   const Priority priority_;
   const Options options_;
+  std::optional<uint64_t> lifts_;  // Those of the idle class that it has seen. None outside it.
   Deadline slice_ends_;
   Seconds used_{};
   int64_t blocks_read_ = 0;

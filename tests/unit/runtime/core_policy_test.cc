@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 
+#include "runtime/arrears.h"
 #include "runtime/policy.h"
 
 namespace underway::runtime {
@@ -48,7 +49,7 @@ class CorePolicyTest : public testing::Test {
     if (now_.time_since_epoch() % Policy::kWaitsInterval != 0s) return;
     waits_.socket.counts[metrics::Distribution::BucketOf(100)] += 80;
     waits_.socket.counts[metrics::Distribution::BucketOf(tail_ / 1us)] += 20;
-    policy_.ObserveWaits(waits_, Policy::kWaitsInterval, starved_);
+    policy_.ObserveWaits(waits_, Policy::kWaitsInterval);
   }
 
   Policy policy_{{.cores = 4}};
@@ -56,7 +57,6 @@ class CorePolicyTest : public testing::Test {
   Clock::duration tail_ = 1ms;
   Priority upkeep_ = Priority::kUpkeep;
   Waits waits_;
-  bool starved_ = false;
   Deadline now_{1h};
   Seconds used_{};
 };
@@ -73,7 +73,7 @@ TEST_F(CorePolicyTest, AJobGetsWhatRequestsLeave) {
 
 TEST_F(CorePolicyTest, OnlyUrgentUpkeepComesBeforeJobs) {
   requests_ = 2;
-  Run(1s, 1, 4);
+  Run(2s, 1, 4);
   EXPECT_NEAR(Run(5s, 1, 4).upkeep, 0.25, 0.02);
   upkeep_ = Priority::kUrgentUpkeep;
   const Use use = Run(5s, 1, 4);
@@ -85,16 +85,30 @@ TEST_F(CorePolicyTest, AFlushSlowsDownAsRequestsGrow) {
   upkeep_ = Priority::kFlush;
   for (const auto& [requests, flush] : {std::pair(0.5, 1.0), {1.6, 0.8}, {3.0, 0.5}}) {
     requests_ = requests;
-    Run(1s, 1, 4);
+    Run(2s, 1, 4);
     const Use use = Run(5s, 1, 4);
     EXPECT_NEAR(use.upkeep, flush, 0.05);
     EXPECT_NEAR(use.jobs, 4 - requests - flush, 0.1);
   }
 }
 
+TEST_F(CorePolicyTest, AShortJobComesBeforeAFlushButASeriesOfThemDoesNot) {
+  upkeep_ = Priority::kFlush;
+  requests_ = 3;
+  Run(1s, 1, 0);
+  EXPECT_GT(Run(1s, 1, 4).jobs, 0.85);
+  for (int i = 0; i < 3; ++i) {
+    Run(200ms, 1, 0);
+    Run(1s, 1, 4);
+  }
+  EXPECT_NEAR(Run(1s, 1, 4).upkeep, 0.5, 0.05);
+  Run(6s, 1, 0);
+  EXPECT_GT(Run(1s, 1, 4).jobs, 0.85);
+}
+
 TEST_F(CorePolicyTest, OnFullCoresBothKeepTheirFloors) {
   requests_ = 4;
-  Run(1s, 2, 4);
+  Run(2s, 2, 4);
   const Use use = Run(5s, 2, 4);
   EXPECT_NEAR(use.upkeep, 0.25, 0.02);
   EXPECT_NEAR(use.jobs, 0.25, 0.02);
@@ -103,10 +117,17 @@ TEST_F(CorePolicyTest, OnFullCoresBothKeepTheirFloors) {
 }
 
 TEST_F(CorePolicyTest, AJobThatOtherProcessesStarveTakesOnlyItsFloor) {
-  starved_ = true;
-  Run(200ms, 0, 4);
-  EXPECT_NEAR(Run(5s, 0, 4).jobs, 0.25, 0.02);
-  starved_ = false;
+  Arrears arrears;
+  double jobs = 0;
+  constexpr int kLooks = 1000;
+  for (int look = 0; look < kLooks; ++look) {  // In the idle class it gets nothing.
+    const double got = Run(20ms, 0, arrears.due() ? 1 : 0).jobs;
+    arrears.Observe(20ms, got / policy_.cores().floor(Priority::kJob));
+    policy_.cores().SetRepaying(Priority::kJob, arrears.due());
+    jobs += got / kLooks;
+  }
+  EXPECT_NEAR(jobs, 0.25, 0.02);
+  policy_.cores().SetRepaying(Priority::kJob, false);
   Run(3s, 0, 4);
   EXPECT_GT(Run(5s, 0, 4).jobs, 3.9);
 }

@@ -22,43 +22,26 @@ bool IdleClassIsSafe() {
   return left;
 }
 
-TEST(Workers, RunInTheIdleClassAndHandSomeWorkBack) {
-  Scheduler scheduler;
-  std::array<int, 3> classes{};
-  int handed_back = 0;
-  const auto work = [&](size_t number) {
-    classes[number] = sched_getscheduler(0);
-    RunInUsualClass([&] { handed_back += sched_getscheduler(0) == SCHED_OTHER ? 1 : 0; });
-  };
-  RunWorkers(scheduler, {}, 1, work);
-  EXPECT_EQ(handed_back, 1);
-  if (!scheduler.jobs_starved() && IdleClassIsSafe()) {
-    EXPECT_EQ(classes[0], SCHED_IDLE);
+bool WorkUntil(int wanted_class) {
+  for (const Deadline end = Clock::now() + std::chrono::minutes(1); Clock::now() < end; Yield()) {
+    if (sched_getscheduler(0) == wanted_class) return true;
   }
-
-  scheduler.NoteJobsStarved();
-  RunWorkers(scheduler, {}, classes.size(), work);
-  EXPECT_EQ(classes, (std::array{SCHED_OTHER, SCHED_OTHER, SCHED_OTHER}));
-  EXPECT_EQ(handed_back, 4);
+  return false;
 }
 
-TEST(Workers, GoBackToTheIdleClassWhenAShortageHasPassed) {
-  if (!IdleClassIsSafe()) GTEST_SKIP() << "it needs CAP_SYS_NICE";
+TEST(Workers, RunInTheIdleClassButForSomeWork) {
   Scheduler scheduler;
-  scheduler.NoteJobsStarved();
-  const auto work = [&](size_t /*number*/) {
-    const Deadline deadline = Clock::now() + std::chrono::minutes(1);
-    while (sched_getscheduler(0) != SCHED_IDLE) {
-      ASSERT_LT(Clock::now(), deadline);
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));
-    }
-    EXPECT_FALSE(scheduler.jobs_starved());
-  };
-  RunWorkers(scheduler, {}, 1, work);
+  const int expected = IdleClassIsSafe() ? SCHED_IDLE : SCHED_OTHER;
+  int usual = -1;
+  RunWorkers(scheduler, {}, 1, [&](size_t /*number*/) {
+    RunInUsualClass([&] { usual = sched_getscheduler(0); });
+    EXPECT_TRUE(WorkUntil(expected));
+  });
+  EXPECT_EQ(usual, SCHED_OTHER);
 }
 
-// On one core, which another thread keeps full. Exits with 1 if the worker is stuck in the idle
-// class or its hunger is not noted, and with 2 once it is in the usual one.
+// On one core, which another thread keeps full. Exits with 2 if the worker goes back and forth
+// between the classes, or without the privilege stays in the usual one.
 void Starve(bool privileged) {
   constexpr uid_t kNobody = 65534;
   const rlimit none{};
@@ -73,12 +56,19 @@ void Starve(bool privileged) {
     while (!stop.stop_requested()) continue;
   });
   Scheduler scheduler;
+  std::atomic<pid_t> worker = 0;
+  const std::jthread job([&] {
+    RunWorkers(scheduler, {}, 1, [&](size_t /*number*/) {
+      for (worker = gettid();;) Yield();
+    });
+  });
   const Deadline deadline = Clock::now() + std::chrono::minutes(1);
-  RunWorkers(scheduler, {}, 1, [&](size_t /*number*/) {
-    while (sched_getscheduler(0) == SCHED_IDLE || (starves && !scheduler.jobs_starved())) {
+  for (const int wanted : {SCHED_OTHER, starves ? SCHED_IDLE : SCHED_OTHER, SCHED_OTHER}) {
+    while (worker == 0) std::this_thread::yield();
+    while (sched_getscheduler(worker) != wanted) {
       if (!starves || Clock::now() > deadline) _exit(1);
     }
-  });
+  }
   _exit(2);
 }
 

@@ -1,0 +1,102 @@
+#include "runtime/placement.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <ranges>
+#include <utility>
+
+#include "runtime/core_times.h"
+
+namespace underway::runtime {
+namespace {
+
+constexpr std::chrono::seconds kInterval{1};
+constexpr CoreUse kToPin{.own = 0.4, .foreign = 0.08};
+constexpr CoreUse kToStayPinned{.own = 0.25, .foreign = 0.16};
+// They work for milliseconds at a time in the usual class, and a pinned thread could not move away.
+constexpr std::array<std::string_view, 5> kChores = {"page-warmer", "history", "gaps",
+                                                     "small-tables", "columns"};
+
+cpu_set_t AllowedCores() {
+  cpu_set_t cores{};
+  sched_getaffinity(getpid(), sizeof cores, &cores);
+  return cores;
+}
+
+std::map<pid_t, std::string> OtherThreads() {
+  std::map<pid_t, std::string> names;
+  std::error_code unreadable;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/task", unreadable)) {
+    std::getline(std::ifstream(entry.path() / "comm"), names[std::stoi(entry.path().filename())]);
+  }
+  names.erase(getpid());
+  return names;
+}
+
+struct Reading {
+  CoreUse Since(const Reading& earlier) const {
+    const Seconds capacity = CPU_COUNT(&cores) * (at - earlier.at);
+    const double own = (used - earlier.used) / capacity;
+    const Seconds unused = times.idle + times.stolen - earlier.times.idle - earlier.times.stolen;
+    return {.own = own,
+            .foreign = CPU_EQUAL(&cores, &earlier.cores) ? 1 - own - unused / capacity : 1};
+  }
+
+  cpu_set_t cores = AllowedCores();
+  CoreTimes times = CoreTimes::Of(cores);
+  Seconds used = ProcessorTime(CLOCK_PROCESS_CPUTIME_ID);
+  Clock::time_point at = Clock::now();
+};
+
+}  // namespace
+
+bool OwnsBusyCores(CoreUse use, bool owned) {
+  const CoreUse bound = owned ? kToStayPinned : kToPin;
+  return use.own >= bound.own && use.foreign <= bound.foreign;
+}
+
+void PlaceThreads(bool pinned) {
+  const cpu_set_t allowed = AllowedCores();
+  const std::map<pid_t, std::string> threads = OtherThreads();
+  pinned =
+      pinned && std::ranges::count(std::views::values(threads), "network") < CPU_COUNT(&allowed);
+  cpu_set_t rest = allowed;
+  int core = 0;
+  for (const auto& [thread, name] : threads) {
+    if (name != "network") continue;
+    cpu_set_t own = allowed;
+    if (pinned) {
+      while (!CPU_ISSET(core, &rest)) ++core;
+      CPU_CLR(core, &rest);
+      CPU_ZERO(&own);
+      CPU_SET(core, &own);
+    }
+    sched_setaffinity(thread, sizeof own, &own);
+  }
+  for (const auto& [thread, name] : threads) {
+    if (name == "network") continue;
+    // Any other may have been started by a pinned one.
+    const cpu_set_t& cores = std::ranges::count(kChores, name) != 0 ? rest : allowed;
+    sched_setaffinity(thread, sizeof cores, &cores);
+  }
+}
+
+std::unique_ptr<Periodic> KeepThreadsPlaced(Scheduler& scheduler) {
+  // Under a quota the cores are not the member's own, however few others use them.
+  if (scheduler.machine().quota < scheduler.machine().cores) return nullptr;
+  const auto work = [&scheduler, last = Reading()](const std::stop_token&) mutable {
+    if (Clock::now() - last.at < kInterval) return;
+    const Reading earlier = std::exchange(last, Reading());
+    const bool owned = scheduler.owns_busy_cores();
+    const bool owns = OwnsBusyCores(last.Since(earlier), owned);
+    scheduler.SetOwnsBusyCores(owns);
+    if (owns || owned) PlaceThreads(owns);
+  };
+  return std::make_unique<Periodic>(scheduler, "placement", kInterval, work);
+}
+
+}  // namespace underway::runtime

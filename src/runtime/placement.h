@@ -1,0 +1,35 @@
+// Keeps a busy member's requests from waiting for a core. Each network thread gets one of its own,
+// chores stay off those, and flushes and compactions run in the idle class.
+//
+// It does that only while the member keeps its cores busy and nothing else does. So it needs no
+// setting, and members that share cores are left to the kernel.
+//
+// Invariant: the main thread is never pinned, so it always shows which cores the process may use.
+#pragma once
+
+#include <sched.h>
+
+#include <memory>
+
+#include "runtime/scheduler.h"
+#include "runtime/timer.h"
+
+namespace underway::runtime {
+
+// Shares of the time of the cores that the process may use.
+struct CoreUse {
+  double own = 0;
+  double foreign = 0;
+};
+
+// It takes a clear change to alter the last answer, which is `owned`.
+bool OwnsBusyCores(CoreUse use, bool owned);
+
+// Places this process's threads, which it knows by their names, or frees them again. It pins none
+// unless the network threads leave a core over.
+void PlaceThreads(bool pinned);
+
+// Does both every second.
+std::unique_ptr<Periodic> KeepThreadsPlaced(Scheduler& scheduler);
+
+}  // namespace underway::runtime
