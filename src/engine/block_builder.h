@@ -12,7 +12,7 @@
 
 namespace underway::engine {
 
-// Each key that it stores is `prefix`, the key given and, if `tagged`, the tag of a value.
+// Each key that it stores is `prefix`, the key given and, if `tagged`, the tag of its kind.
 class BlockBuilder {
  public:
   explicit BlockBuilder(int restart_interval, std::string prefix = {}, bool tagged = false)
@@ -24,7 +24,8 @@ class BlockBuilder {
 
   // `shared` is Shared(key). Returns where the entry's tag is, which its value follows.
   template <bool kSized = true>
-  [[gnu::always_inline]] uint32_t Add(PaddedKey padded, std::string_view value, size_t shared) {
+  [[gnu::always_inline]] uint32_t Add(PaddedKey padded, std::string_view value, size_t shared,
+                                      char kind = sst::kValue) {
     const std::string_view key = padded.bytes;
     last_key_.Set(key);
     const size_t start = bytes_.size();
@@ -43,7 +44,7 @@ class BlockBuilder {
     if (kSized) at = WriteVarint(at, value.size());
     if (restarts) at = CopyBytes(at, prefix_);
     at = padded.CopyTo(at, shared);
-    StoreAt(at, uint64_t{sst::kValue});
+    StoreAt(at, static_cast<uint64_t>(kind));
     bytes_.resize(CopyBytes(at + tag_bytes_, value) - bytes_.data());
     return at - bytes_.data();
   }

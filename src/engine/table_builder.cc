@@ -57,7 +57,7 @@ TableBuilder::TableBuilder(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
       data_(options_.block_restart_interval, contents_.prefix, /*tagged=*/true),
       index_(options_.index_block_restart_interval, contents_.prefix),
       compressor_(contents_.documents ? AppendLz4ByFields : AppendLz4ByTags),
-      distinct_(contents_.index_section.has_value()) {
+      distinct_(contents_.index_section && !contents_.changes) {
   whole_key_.assign(contents_.prefix);
   rocksdb::FileOptions file_options;
   file_options.strict_bytes_per_sync = true;  // Each writeback waits for the one before.
@@ -65,7 +65,8 @@ TableBuilder::TableBuilder(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
           "create a table file");
 }
 
-void TableBuilder::Add(PaddedKey padded, std::string_view value) {
+[[gnu::always_inline]] inline void TableBuilder::AddRecord(PaddedKey padded, std::string_view value,
+                                                           char kind) {
   const std::string_view key = padded.bytes;
   const std::string_view last = data_.last_key();
   const size_t shared = data_.Shared(key);
@@ -76,8 +77,10 @@ void TableBuilder::Add(PaddedKey padded, std::string_view value) {
     EndDataBlock(shared + 1 < key.size() ? key.substr(0, shared + 1) : last);
   }
   if (filtered_) AddToFilter(key);
-  const uint32_t tag = data_.Add(padded, value, shared);
-  if (!contents_.documents) {
+  const uint32_t tag = data_.Add(padded, value, shared, kind);
+  if (kind != sst::kValue) {
+    ++deletions_;
+  } else if (!contents_.documents) {
     places_.push_back(tag);
   } else if (IsSized(value)) {
     places_.push_back(tag + sst::kTagBytes);
@@ -89,6 +92,11 @@ void TableBuilder::Add(PaddedKey padded, std::string_view value) {
   key_bytes_ += key.size();
   value_bytes_ += value.size();
 }
+
+void TableBuilder::Add(PaddedKey key, std::string_view value) {
+  AddRecord(key, value, sst::kValue);
+}
+void TableBuilder::Delete(PaddedKey key) { AddRecord(key, "", sst::kDeletion); }
 
 void TableBuilder::Finish() {
   EndDataBlock(LastSeparator(data_.last_key()));
@@ -175,6 +183,7 @@ TableBuilder::Handle TableBuilder::WriteProperties(uint64_t data_bytes, uint64_t
       {"rocksdb.comparator", rocksdb::BytewiseComparator()->Name()},
       {"rocksdb.compression", "LZ4"},
       {"rocksdb.data.size", Varint(data_bytes)},
+      {"rocksdb.deleted.keys", Varint(deletions_)},
       {"rocksdb.external_sst_file.global_seqno", Fixed<uint64_t>(0)},
       {"rocksdb.external_sst_file.version", Fixed(kExternalFileVersion)},
       {"rocksdb.filter.size", Varint(filter_bytes)},

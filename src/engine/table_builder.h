@@ -27,6 +27,7 @@ class TableBuilder {
     // After the prefix, this byte begins an index's entries. If their index keys all differ, the
     // table says so.
     std::optional<char> index_section;
+    bool changes = false;  // To earlier tables, so it says nothing of its index keys.
   };
 
   TableBuilder(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, Contents contents,
@@ -34,6 +35,7 @@ class TableBuilder {
 
   // Keys follow the prefix, and strictly ascend.
   void Add(PaddedKey key, std::string_view value);
+  void Delete(PaddedKey key);
   // Syncs and closes the file. It needs at least one entry.
   void Finish();
 
@@ -48,6 +50,7 @@ class TableBuilder {
     std::string contents;
   };
 
+  void AddRecord(PaddedKey key, std::string_view value, char kind);
   void NoteIndexKey(std::string_view key, std::string_view value, size_t shared);
   void AddToFilter(std::string_view key);
   void EndDataBlock(std::string_view separator);
@@ -74,7 +77,7 @@ class TableBuilder {
   std::unique_ptr<rocksdb::FSWritableFile> file_;
   ByteBuffer output_;
   uint64_t appended_ = 0, held_bytes_ = 0;
-  uint64_t entries_ = 0, data_blocks_ = 0, key_bytes_ = 0, value_bytes_ = 0;
+  uint64_t entries_ = 0, deletions_ = 0, data_blocks_ = 0, key_bytes_ = 0, value_bytes_ = 0;
   uint64_t ended_entries_ = 0;  // Before the block being filled.
   std::string first_index_key_;
   bool distinct_;

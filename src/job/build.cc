@@ -13,6 +13,13 @@
 #include "store/stale_indexes.h"
 
 namespace underway::job {
+namespace {
+
+// Each leaves its tables one level higher. And it must halve what is left, or writes are outpacing
+// it.
+constexpr size_t kMostCatchUps = 3;
+
+}  // namespace
 
 bool Builder::Advance() {
   Bind();
@@ -78,6 +85,7 @@ void Builder::Bind() {
 }
 
 void Builder::NextRound() {
+  if (state_.CatchesUp()) return CatchUp();
   if (state_.phase == Phase::kDrain) return state_.drain_left.empty() ? Conclude() : Drain();
   const bool scanning = !state_.scan_left.empty();
   if (!scanning && state_.phase == Phase::kScan) return Freeze();
@@ -162,6 +170,7 @@ void Builder::Freeze() {
   env_.progress.Set(&Tally::documents, env_.progress.Read().tally.scanned);
   if (state_.references)
     referenced_ = store_.Current();  // No ingest comes before the next barrier.
+  buffered_at_freeze_ = Buffered();
   const Edit freeze = [&](store::Step& step) {
     ForEachTarget(step, &store::Step::Freeze);
     if (!step.has_leftovers()) exact_at_ = step.before().position();
@@ -207,23 +216,75 @@ void Builder::Merge() {
   referenced_.reset();
   pass_.reset();
   env_.progress.Set(&Tally::merged, env_.progress.Read().tally.entries);
-  // No barrier yet: most drains end within a round, and the one at the end serves both.
-  Record([&](store::Step& step) { ForEachTarget(step, &store::Step::BeginDrain); });
+  CatchUpOrDrain();
+}
+
+void Builder::CatchUp() {
+  env_.progress.SetPhase(Phase::kDrain);
+  SaveIfOverdue();
+  CatchUpRound(env_, targets_, state_.merge_left);
+  state_.merge_left.empty() ? CatchUpOrDrain() : Save();
+}
+
+// Every frozen record is in a table.
+void Builder::CatchUpOrDrain() {
+  uint64_t records = 0;  // Under a limit the drain keeps up, and counts them exactly.
+  if (env_.throttle.rate() == 0) {
+    const uint64_t buffered = Buffered();
+    records = buffered_at_freeze_ && buffered >= *buffered_at_freeze_
+                  ? buffered - *buffered_at_freeze_
+                  : CountSideRecords();
+  }
+  env_.progress.Set(&Tally::side_records, env_.progress.Read().tally.drained + records);
+  if (records < env_.options.least_catch_up_records || catch_ups_.size() == kMostCatchUps ||
+      (!catch_ups_.empty() && records > catch_ups_.back() / 2)) {
+    // No barrier yet: most drains end within a round, and the one at the end serves both.
+    Record([&](store::Step& step) { ForEachTarget(step, &store::Step::BeginDrain); });
+    return;
+  }
+  catch_ups_.push_back(records);
+  buffered_at_freeze_ = Buffered();
+  exact_at_.reset();
+  state_.witness.reset();
+  state_.merge_left = state_.drain_left;
+  Save([&](store::Step& step) { ForEachTarget(step, &store::Step::Freeze); });
+}
+
+// The side records written since the store was opened, repeats included.
+uint64_t Builder::Buffered() const {
+  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+  uint64_t records = 0;
+  for (const store::Prefix target : state_.targets) {
+    const store::BoundTarget* bound =
+        FindCollection(*snapshot, work_.collection).FindTarget(target);
+    if (bound != nullptr) records += *bound->buffered;
+  }
+  return records;
+}
+
+uint64_t Builder::CountSideRecords() const {
+  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+  uint64_t records = 0;
+  for (const store::Target& target : targets_) {
+    if (target.side) records += job::CountSideRecords(*snapshot, target.side);
+  }
+  return records;
 }
 
 void Builder::Drain() {
   env_.progress.SetPhase(Phase::kDrain);
+  // All that a catch-up had left was dropped.
+  if (std::ranges::count(targets_, store::Mode::kBuffer, &store::Target::mode) != 0) {
+    return CatchUpOrDrain();
+  }
   if (env_.progress.Read().tally.side_records == 0) {
-    const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
-    uint64_t records = 0;
-    for (const store::Target& target : targets_) {
-      if (target.side) records += CountSideRecords(*snapshot, target.side);
-    }
-    env_.progress.Set(&Tally::side_records, records);
+    env_.progress.Set(&Tally::side_records, CountSideRecords());
   }
   SaveIfOverdue();
   DrainRound(env_, targets_, state_.drain_left);
-  state_.drain_left.empty() ? Conclude() : Save();
+  if (state_.drain_left.empty()) return Conclude();
+  exact_at_.reset();  // A restart would drain all of it in one step.
+  Save();
 }
 
 // Everything is drained.
@@ -285,7 +346,7 @@ void Builder::Finish(const std::function<void()>& before_barrier) {
     step.DeleteJobRecord(work_.record);
   });
   before_barrier();
-  if (!unflushed_ || !exact_at_ ||
+  if (migrating() || !exact_at_ || !(unflushed_ || state_.witness) ||
       !store_.finished_indexes().Save(work_.collection, state_.targets, *exact_at_,
                                       state_.witness)) {
     store_.Barrier();

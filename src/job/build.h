@@ -7,6 +7,9 @@
 // changed since then, so whichever snapshot scanned it saw it right. The same holds for a range
 // that is scanned again, at any time before the drain. stages.h has the one exception.
 //
+// If much was written during the merge, the job catches up: it freezes the side buffer again, and
+// merges that into tables above the first. So the drain, which has one thread, gets only the rest.
+//
 // A build whose scan ends within its first round holds its runs in memory. Its checkpoints list
 // their documents as still to scan, so a crash costs that one round more. If each later phase
 // ends within a round too, it causes no flush at all: see store/finished_indexes.h.
@@ -80,6 +83,10 @@ class Builder {
   void Freeze();
   void Consolidate();
   void Merge();
+  void CatchUp();
+  void CatchUpOrDrain();
+  uint64_t Buffered() const;
+  uint64_t CountSideRecords() const;
   void Drain();
   void Conclude();
   void StartAgainIfStale();
@@ -111,6 +118,8 @@ class Builder {
   bool needs_barrier_ = true;
   bool unflushed_ = false;            // It has put off its first barrier.
   std::optional<Position> exact_at_;  // The merge yields exactly the index at this position.
+  std::optional<uint64_t> buffered_at_freeze_;
+  std::vector<uint64_t> catch_ups_;  // The records of each.
   DiskSpeed speed_;
   ScanBuffers buffers_;
   Stages stages_;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kFirstVersion = 1;
 constexpr uint64_t kReferencesVersion = 2;  // An older release would take them for documents.
+constexpr uint64_t kCatchUpVersion = 3;     // It would drain targets that still buffer.
 constexpr std::string_view kFileMark = "-checkpoint-";
 
 template <class T, class U>
@@ -119,7 +120,7 @@ std::optional<T> DecodeRecord(std::optional<std::string_view> record) {
   try {
     Decoder decoder{Reader(*record)};
     const uint64_t version = decoder.in.Varint();
-    if (version != kFirstVersion && version != kReferencesVersion) return std::nullopt;
+    if (version < kFirstVersion || version > kCatchUpVersion) return std::nullopt;
     T value;
     decoder.Get(value);
     return value;
@@ -154,6 +155,7 @@ std::string RecordKey(RecordKind kind, uint64_t id) {
 }
 
 std::string Encode(const Checkpoint& checkpoint) {
+  if (checkpoint.CatchesUp()) return EncodeRecord(checkpoint, kCatchUpVersion);
   return EncodeRecord(checkpoint, checkpoint.references ? kReferencesVersion : kFirstVersion);
 }
 std::string Encode(const VerdictCheckpoint& checkpoint) { return EncodeRecord(checkpoint); }

@@ -40,6 +40,8 @@ struct Checkpoint {
   // From a file of a release that named no witness. Nothing may go on from it before HoldsMerged.
   bool unproven = false;
 
+  // Whether a later generation of the side buffers is being merged into tables.
+  bool CatchesUp() const { return phase == Phase::kDrain && !merge_left.empty(); }
   // What a crash would leave: the documents of held runs are still to scan.
   Checkpoint WithoutHeldRuns() const;
   bool operator==(const Checkpoint&) const = default;

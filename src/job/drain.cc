@@ -11,7 +11,7 @@ namespace underway::job {
 namespace {
 
 // Apply waits for each step, so one should take well under a millisecond.
-constexpr int64_t kStepRecords = 128;
+constexpr int64_t kStepRecords = 256;
 constexpr uint64_t kStepBytes = 128 << 10;
 // Steps and batches take turns. When batches are long, steps grow to keep a fifth of the time.
 constexpr int kWaitPerStep = 4;
@@ -45,7 +45,9 @@ uint64_t CountSideRecords(const store::Snapshot& snapshot, store::Prefix side) {
 void DrainRound(const Environment& env, std::span<const store::Target> targets, RangeSet& left) {
   const Deadline deadline = Clock::now() + env.options.checkpoint_interval;
   const double weight = env.progress.Read().tally.SideRecordWeight();
-  const runtime::Task task(env.store.scheduler(), runtime::Priority::kJob, env.TaskOptions());
+  runtime::Task::Options options = env.TaskOptions();
+  options.idles = true;  // But for its steps.
+  const runtime::Task task(env.store.scheduler(), runtime::Priority::kJob, options);
   const runtime::Seconds flush_time = kFlushShare * env.options.checkpoint_interval;
   double bytes = 0;
   for (int64_t scale = 1; !left.empty();) {

@@ -36,6 +36,8 @@ constexpr size_t kBytesPerRandomRead = 64 << 10;  // So a round ends in time on 
 constexpr size_t kTablesPerIngest = 16;  // Apply pauses for each ingest, and longer for more.
 constexpr size_t kTablesPerPacedIngest = 2;
 
+constexpr uint64_t kLeastSidePieceBytes = 1 << 20;
+
 constexpr uint64_t kNoLimit = std::numeric_limits<uint64_t>::max();
 
 uint64_t FileBytes(std::span<const Run> runs) {
@@ -90,9 +92,13 @@ std::optional<store::Witness> WitnessOf(store::Store& store, const store::TableW
 // Merges one range of one target.
 class TableMerger {
  public:
+  using Holds = store::TableWriter::Holds;
+
   TableMerger(const Environment& env, Round& round, Merger& runs, const store::Target& target,
-              const store::CollectionView* referenced, const Range& piece)
+              const store::CollectionView* referenced, const Range& piece,
+              Holds holds = Holds::kEntries)
       : env_(env),
+        holds_(holds),
         round_(round),
         piece_(piece),
         target_(target.prefix),
@@ -108,7 +114,8 @@ class TableMerger {
     for (bool more = true; more && (runs_.Valid() || side_.Valid());) {
       const int order = Order();
       const size_t bytes = order < 0 ? PutRunEntry() : PutSideRecord();
-      more = order <= 0 ? stride.Step(bytes) : stride.StepUncounted(bytes);
+      more = order <= 0 || holds_ == Holds::kChanges ? stride.Step(bytes)
+                                                     : stride.StepUncounted(bytes);
       if (order <= 0) runs_.Next();
       if (order >= 0) NextSideRecord();
     }
@@ -155,7 +162,7 @@ class TableMerger {
 
   size_t PutSideRecord() {
     const store::SideRecord record = store::SideRecord::Decode(side_.value());
-    if (!record.put) return 0;
+    if (!record.put) return holds_ == Holds::kChanges ? Delete(side_.key()) : 0;
     const size_t earlier = PutReferenced();
     return earlier + Put(side_.key(), record.value);
   }
@@ -171,13 +178,24 @@ class TableMerger {
   }
 
   size_t Put(auto key, std::string_view value) {
-    if (!table_) table_.emplace(env_.store, target_);
-    table_->Add(key, value);
-    const size_t bytes = key.size() + value.size();
+    Table().Add(key, value);
+    return Count(key.size(), key.size() + value.size());
+  }
+
+  size_t Delete(std::string_view key) {
+    Table().Delete(key);
+    return Count(key.size(), key.size());
+  }
+
+  store::TableWriter& Table() {
+    return table_ ? *table_ : table_.emplace(env_.store, target_, holds_);
+  }
+
+  [[gnu::always_inline]] size_t Count(size_t key_bytes, size_t bytes) {
     table_bytes_ += bytes;
     if (bytes_ % kBytesPerYield + bytes >= kBytesPerYield) {
       runtime::Yield();
-      if (table_bytes_ >= std::max(kMostTableBytes, kLeastKeysPerTable * key.size()) ||
+      if (table_bytes_ >= std::max(kMostTableBytes, kLeastKeysPerTable * key_bytes) ||
           table_->held_bytes() >= most_held_bytes_) {
         FinishTable();
       }
@@ -196,6 +214,7 @@ class TableMerger {
   }
 
   const Environment& env_;
+  const Holds holds_;
   Round& round_;
   const Range& piece_;
   const store::Prefix target_;
@@ -249,6 +268,39 @@ bool HoldsMerged(const Environment& env, const store::CollectionView& collection
     }
   }
   return accounted >= checkpoint.tally.merged;
+}
+
+void CatchUpRound(const Environment& env, std::span<const store::Target> targets, RangeSet& left) {
+  std::vector<std::string> cuts;
+  for (size_t slot = 0; slot < targets.size(); ++slot) {
+    if (!left.Overlaps(SlotRange(slot))) continue;
+    const std::shared_ptr<const store::Snapshot> snapshot = env.store.Current();
+    const store::Prefix frozen = targets[slot].frozen;
+    const size_t parts =
+        std::min(snapshot->StoredBytes(frozen) / kLeastSidePieceBytes, env.Threads());
+    for (const std::string& key : snapshot->SplitPoints(frozen, {}, std::max<size_t>(parts, 1))) {
+      cuts.push_back(SlotRange(slot).begin + key);
+    }
+    cuts.push_back(SlotRange(slot).end);
+  }
+  Round round(env, left.CutAt(cuts),
+              {.least_worker_bytes = kWriterBytes,
+               .most_worker_bytes = kMostWorkerBytes,
+               .write_bytes = env.WritableBytes()});
+  const double weight = env.progress.Read().tally.SideRecordWeight();
+  const SegmentFiles no_files{env.store.files()};
+  std::vector<store::TableWriter> tables;
+  round.Run([&] {
+    Round::Stride stride(round, &Tally::drained, weight);
+    while (const std::optional<Range> piece = round.Claim()) {
+      Merger no_runs(no_files, {}, *piece);
+      TableMerger(env, round, no_runs, targets[static_cast<uint8_t>(piece->begin[0])], nullptr,
+                  *piece, TableMerger::Holds::kChanges)
+          .Merge(stride, tables);
+    }
+  });
+  Ingest(env, tables, store::Store::Flush::kFirst);
+  left.Remove(round.done());
 }
 
 MergePass::MergePass(const Environment& env, const SegmentFiles& files, DiskSpeed& speed,

@@ -24,6 +24,10 @@ FanIn FanInOf(const Options& options);
 bool HoldsMerged(const Environment& env, const store::CollectionView& collection,
                  const Checkpoint& checkpoint);
 
+// Writes the puts and deletes of the targets' frozen side buffers as tables, above those that they
+// have. `targets` and `left` are as for MergePass::Merge.
+void CatchUpRound(const Environment& env, std::span<const store::Target> targets, RangeSet& left);
+
 // One pass over a set of runs, which may only be trimmed meanwhile. After a throw, use another.
 class MergePass {
  public:

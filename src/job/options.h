@@ -17,6 +17,8 @@ struct Options {
   std::chrono::milliseconds checkpoint_interval{3000};
   // The most runs that one merge reads, which bounds the size of a checkpoint.
   size_t max_fan_in = 2048;
+  // Side buffers with this many records are merged into tables, and not drained one by one.
+  uint64_t least_catch_up_records = 400'000;
   // Outside the store. With it, the progress shown does not step back after a crash, and the work
   // that was lost is counted.
   std::filesystem::path progress_file;

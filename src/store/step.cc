@@ -125,7 +125,7 @@ void Step::SkipFrom(Prefix target, const std::optional<std::string>& key) {
 
 void Step::Freeze(Prefix target) {
   Target& edited = EditTarget(target);
-  CHECK(edited.mode == Mode::kBuffer && !edited.frozen && !edited.skip_from);
+  CHECK(edited.mode == Mode::kBuffer && !edited.skip_from);
   edited.frozen = std::exchange(edited.side, NewPrefix(Family::kSide));
 }
 

@@ -50,7 +50,8 @@ class Step {
   // small. Otherwise it returns false, and writes nothing.
   bool Fill(const catalog::Collection& definition, const Copy& copy,
             std::span<const Target> targets);
-  // Makes the open side generation the frozen one, and opens another.
+  // Makes the open side generation the frozen one, and opens another. Every ingest of an earlier
+  // frozen one must have returned, since that is dropped.
   void Freeze(Prefix target);
   // Enters drain mode and drops the frozen generation. Every ingest must have returned.
   void BeginDrain(Prefix target);

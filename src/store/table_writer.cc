@@ -11,9 +11,10 @@
 namespace underway::store {
 namespace {
 
-engine::TableBuilder::Contents ContentsOf(Prefix target) {
+engine::TableBuilder::Contents ContentsOf(Prefix target, TableWriter::Holds holds) {
   engine::TableBuilder::Contents contents{PrefixBytes(target), HoldsDocuments(target.family)};
   if (target.family == Family::kIndexes) contents.index_section = static_cast<char>(Section::kData);
+  contents.changes = holds == TableWriter::Holds::kChanges;
   return contents;
 }
 
@@ -27,6 +28,7 @@ struct TableWriter::State {
 
   std::shared_ptr<Database> database;
   std::string path;
+  engine::TableBuilder::Contents contents;
   std::optional<engine::TableBuilder> builder;  // From the first entry until Finish.
   uint64_t finished_bytes = 0;
   std::optional<ColumnOutput> columns;  // For a table of documents.
@@ -34,10 +36,11 @@ struct TableWriter::State {
   LastKey copy;
 };
 
-TableWriter::TableWriter(Store& store, Prefix target)
+TableWriter::TableWriter(Store& store, Prefix target, Holds holds)
     : target_(target), state_(std::make_unique<State>()) {
   static std::atomic<uint64_t> next_number = 0;
   state_->database = store.database();
+  state_->contents = ContentsOf(target, holds);
   state_->path = state_->database->files().Path(fmt::format("table-{}.tmp", next_number++));
   if (HoldsDocuments(target.family)) {
     state_->columns.emplace(state_->database->columns(),
@@ -55,20 +58,31 @@ void TableWriter::Add(std::string_view key, std::string_view value) {
   Add(state_->copy.padded(), value);
 }
 
-void TableWriter::Add(PaddedKey key, std::string_view value) {
+[[gnu::noinline]] void TableWriter::Prepare(std::string_view key,
+                                            std::optional<std::string_view> value) {
   State& s = *state_;
   if (!s.builder) {
-    s.builder.emplace(s.database->db(), s.database->handle(target_.family), ContentsOf(target_),
-                      s.path);
-    first_key_ = key.bytes;
+    s.builder.emplace(s.database->db(), s.database->handle(target_.family), s.contents, s.path);
+    first_key_ = key;
   }
   if (s.columns) {
     s.whole_key.resize(kPrefixBytes);
-    s.whole_key.append(key.bytes);
+    s.whole_key.append(key);
     s.columns->Add(s.whole_key.view(), value, s.builder->file_bytes());
   }
-  s.builder->Add(key, value);
+}
+
+void TableWriter::Add(PaddedKey key, std::string_view value) {
+  if (entries_++ == 0 || state_->columns) Prepare(key.bytes, value);
+  state_->builder->Add(key, value);
+}
+
+void TableWriter::Delete(std::string_view key) {
+  CHECK(state_->contents.changes);
   ++entries_;
+  Prepare(key, std::nullopt);
+  state_->copy.Set(key);
+  state_->builder->Delete(state_->copy.padded());
 }
 
 void TableWriter::Finish() {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -16,7 +17,10 @@ class Store;
 
 class TableWriter {
  public:
-  TableWriter(Store& store, Prefix target);
+  // A table of changes goes above earlier ones of the same range.
+  enum class Holds { kEntries, kChanges };
+
+  TableWriter(Store& store, Prefix target, Holds holds = Holds::kEntries);
   ~TableWriter();
   TableWriter(TableWriter&&) noexcept;
   TableWriter& operator=(TableWriter&&) noexcept;
@@ -24,6 +28,7 @@ class TableWriter {
   // Entry keys, strictly ascending.
   void Add(std::string_view key, std::string_view value);
   void Add(PaddedKey key, std::string_view value);  // A little faster.
+  void Delete(std::string_view key);                // Only among changes.
   // Syncs the file. An empty table is allowed.
   void Finish();
 
@@ -38,6 +43,7 @@ class TableWriter {
   friend class Store;
   struct State;
 
+  void Prepare(std::string_view key, std::optional<std::string_view> value);
   const std::string& path() const;
 
   Prefix target_;

@@ -152,7 +152,7 @@ TEST(Checkpoint, ToleratesAddedAndAbsentFieldsButNoOtherVersion) {
 
   std::string encoded = Encode(Sample());
   EXPECT_FALSE(DecodeCheckpoint(encoded.substr(0, encoded.size() - 1)));
-  encoded[0] = 3;
+  encoded[0] = 100;
   EXPECT_FALSE(DecodeCheckpoint(encoded));
 }
 
