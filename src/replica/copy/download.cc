@@ -1,6 +1,7 @@
 #include "replica/copy/download.h"
 
 #include <algorithm>
+#include <deque>
 #include <future>
 
 #include "base/error.h"
@@ -14,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint8_t kPlanVersion = 1;
+constexpr size_t kChecksAtOnce = 3;
 constexpr const char* kPartialSuffix = ".part";
 constexpr std::chrono::minutes kLongestFetch{10};  // Of one file. A longer gap was an outage.
 
@@ -156,10 +158,36 @@ bool Download::FetchFiles(RemoteCheckpoints& remote, const std::function<bool()>
   uint64_t left = 0;
   for (const Manifest::File& file : manifest_.files) left += file.bytes;
   resources_->copy_bytes = resources_->copy_bytes_left = left;
+  // Checking takes longer than fetching, so several files are checked while the next arrives.
+  std::deque<std::pair<size_t, std::future<void>>> checks;
+  const auto leave_checks = [&](size_t most) {
+    for (; checks.size() > most; checks.pop_front()) {
+      try {
+        checks.front().second.get();
+      } catch (const Error& error) {
+        if (error.code() == Code::kDataCorruptionDetected) {
+          AskToRecheck(remote, manifest_.id, checks.front().first);
+        }
+        throw;
+      }
+    }
+  };
   for (size_t index = 0; index < manifest_.files.size(); ++index) {
-    if (!FetchFile(remote, index, go_on)) return false;
+    const fs::path path = PathOf(manifest_.files[index]);
+    if (!fs::exists(path)) {
+      try {
+        if (!FetchFile(remote, index, go_on)) return false;
+      } catch (const Error&) {
+        leave_checks(0);  // The next call takes the files that are there for checked.
+        throw;
+      }
+      leave_checks(kChecksAtOnce - 1);
+      checks.emplace_back(index, std::async(std::launch::async,
+                                            [this, path] { resources_->machine.CheckFile(path); }));
+    }
     resources_->copy_bytes_left = left -= manifest_.files[index].bytes;
   }
+  leave_checks(0);
   return true;
 }
 
@@ -167,7 +195,6 @@ bool Download::FetchFile(RemoteCheckpoints& remote, size_t index,
                          const std::function<bool()>& go_on) const {
   const Manifest::File& wanted = manifest_.files[index];
   const fs::path path = PathOf(wanted);
-  if (fs::exists(path)) return true;
   MakeDirectory(path.parent_path());
   const fs::path partial = path.string() + kPartialSuffix;
   const std::unique_ptr<log::File> file = log::Disk::Real().Open(partial);
@@ -196,12 +223,6 @@ bool Download::FetchFile(RemoteCheckpoints& remote, size_t index,
     throw;
   }
   MoveDurably(partial, path);
-  try {
-    resources_->machine.CheckFile(path);
-  } catch (const Error& error) {
-    if (error.code() == Code::kDataCorruptionDetected) AskToRecheck(remote, manifest_.id, index);
-    throw;
-  }
   return true;
 }
 
