@@ -9,6 +9,7 @@
 namespace underway::member {
 
 void StoreMachine::Apply(std::span<const Committed> entries) {
+  next_to_lead_ ? warmer_.Note(entries) : warmer_.Rest();
   try {
     applier_.Apply(entries);
   } catch (const Error& error) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "apply/applier.h"
+#include "member/cache_warmer.h"
 #include "replica/state_machine.h"
 #include "store/check.h"
 
@@ -35,6 +36,7 @@ class StoreMachine final : public replica::StateMachine {
   void Sync() override { store_.Barrier(); }
   void OnLogSynced(Position position, bool last) override { store_.LimitFlushes(position, last); }
   void Apply(std::span<const Committed> entries) override;
+  void SetNextToLead(bool next) override { next_to_lead_ = next; }
   Position Checkpoint(const std::filesystem::path& directory) override;
   std::string ReadCheckpoint(const std::filesystem::path& file, uint64_t offset, size_t size,
                              Deadline due) override;
@@ -44,6 +46,7 @@ class StoreMachine final : public replica::StateMachine {
     store::CheckCheckpoint(directory);
   }
   void Install(const std::filesystem::path& directory) override {
+    warmer_.Rest();
     ++installs_;
     around_install_([&] {
       store_.Install(directory);
@@ -62,6 +65,8 @@ class StoreMachine final : public replica::StateMachine {
   apply::Applier& applier_;
   const Around around_install_;
   std::function<int()> set_version_ = [] { return 0; };
+  std::atomic<bool> next_to_lead_ = false;
+  CacheWarmer warmer_{store_};
   std::mutex mutex_;
   uint64_t indexes_digest_ = 0;           // Of the catalog that unique_ is about.
   std::vector<catalog::IndexId> unique_;  // Those that refuse duplicates, sorted.

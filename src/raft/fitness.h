@@ -28,6 +28,7 @@ struct Fitness {
   double priority = 1;
   // The rest only break ties.
   uint32_t steady_seconds = 0;  // As a healthy follower, up to kSteadySeconds.
+  bool next_to_lead = false;    // It was first in the last line, and so has kept its cache warm.
   Position applied = 0;
 
   friend auto operator<=>(const Fitness&, const Fitness&) = default;

@@ -166,6 +166,7 @@ void Leader::StartRound(bool periodic) {
   heartbeat.apply = {MajorityApplied(), awaited_};
   if (periodic) {
     heartbeat.line = Line();
+    if (!heartbeat.line->empty()) next_to_lead_ = heartbeat.line->front();
     applied_earlier_ = std::exchange(applied_lately_, heartbeat.apply->majority);
   }
   for (Peer& peer : peers_) {

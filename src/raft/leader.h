@@ -177,6 +177,7 @@ class Leader {
   Position applied_lately_ = 0;
   Position applied_earlier_ = 0;
   IndexRatings indexes_;
+  MemberId next_to_lead_;
   Outranked outranked_;
   std::optional<Handover> handover_;
   bool expects_to_yield_ = false;

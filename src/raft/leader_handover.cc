@@ -37,6 +37,7 @@ Fitness Leader::FitnessOf(const MemberId& member, const Condition& condition,
                   .trust = -int64_t{condition.yields},
                   .priority = priority,
                   .steady_seconds = condition.steady_seconds,
+                  .next_to_lead = member == next_to_lead_,
                   .applied = applied};
   if (!indexes_.empty()) {
     fitness.indexes = indexes_.contains(member) ? indexes_.at(member) : IndexRating::kUnknown;

@@ -230,6 +230,9 @@ void Driver::Receive(const MemberId& from, Topic topic, const raft::Payload& bod
   // The leader takes them for lost, and sends them again.
   const auto* append = std::get_if<raft::Append>(&message.body);
   if (append != nullptr && !append->entries.empty() && !retention_.TakesEntries()) return;
+  if (const auto* beat = std::get_if<raft::Heartbeat>(&message.body); beat && beat->line) {
+    resources_.machine.SetNextToLead(!beat->line->empty() && beat->line->front() == options_.self);
+  }
   // The candidate needs it to count this member's vote, and may not be in this configuration.
   if (const auto* vote = std::get_if<raft::VoteRequest>(&message.body); vote && vote->forced) {
     Gossip(from);
@@ -294,7 +297,10 @@ void Driver::Adopt(const NodeView& now) {
     waits_.EndLeading(led_commit_);
   }
   if (now.led_term != 0) {
-    if (now.led_term != before.led_term) waits_.BeginLeading(now.led_term);
+    if (now.led_term != before.led_term) {
+      waits_.BeginLeading(now.led_term);
+      resources_.machine.SetNextToLead(false);
+    }
     led_commit_ = now.commit;
   }
   if (!changed) return;

@@ -2,12 +2,14 @@
 
 import contextlib
 import os
+import re
 import statistics
 import subprocess
 import time
+import urllib.request
 
 import pytest
-from harness import wait_until
+from harness import underway, wait_until
 from raw_wire import Raw
 
 BUSY_LOOP = ["setpriv", "--pdeathsig", "KILL", "sh", "-c", "while :; do :; done"]
@@ -53,3 +55,22 @@ def test_writes_resume_without_waiting_for_a_timer(make_set, end):
         if end == "kill":
             leader.wait_for_exit()
     assert statistics.median(waits) < 0.25
+
+
+def test_the_successor_has_read_what_the_leaders_updates_read(make_set):
+    members = make_set(3, start=False)
+    ports = {member: members.reserve_port() for member in members.members}
+    for member, port in ports.items():
+        member.flags += ["--http", f"127.0.0.1:{port}"]
+    invoices = members.start().client.shop.invoices
+    invoices.insert_one({})
+    successor, other = members.followers()
+    underway("member", "set", other.address, "--priority", "0", "--uri", members.uri)
+
+    def warmed():
+        invoices.update_one({}, {"$inc": {"n": 1}})
+        with urllib.request.urlopen(f"http://127.0.0.1:{ports[successor]}/metrics") as page:
+            return float(re.search(rb"\nunderway_warmed_documents_total\S* (\S+)", page.read())[1])
+
+    before = warmed()
+    wait_until(lambda: warmed() > before + 3, "the successor to read the updated document")
