@@ -105,11 +105,14 @@ class Change : public SetOptions {
       for (const client::Server& server : client.topology()->Current().servers) {
         if (server.address != address_) continue;
         if (server.serves()) return;
-        if (server.answers()) give_up = Clock::now() + kPatience;
+        if (server.answers() && server.knows_leader) give_up = Clock::now() + kPatience;
       }
       std::this_thread::sleep_for(std::chrono::milliseconds(50));
     }
-    Fail(Code::kOperationFailed, "{} was added, and does not answer: start or remove it", address_);
+    Fail(
+        Code::kOperationFailed,
+        "{} was added, and has not joined: start it with --members naming the voters, or remove it",
+        address_);
   }
 
   // An attempt whose outcome is unknown may have taken effect, and another command may have undone

@@ -49,7 +49,8 @@ bool ReadRelief::OthersCanDoBetter() const {
   const replica::Status status = service_.member().replica().status();
   return status.leader != status.self &&
          std::ranges::any_of(status.members, [&](const replica::MemberStatus& member) {
-           return member.id != status.self && member.state == replica::State::kSecondary;
+           return member.id != status.self && !member.placement.hidden &&
+                  member.state == replica::State::kSecondary;
          });
 }
 

@@ -128,7 +128,7 @@ class Leader {
   bool MayChangeMembership() const;
   Config ConfigWithReportedSeeds() const;
   bool FarBehind(const Peer& peer) const;
-  void CheckQuorumRemains(const std::vector<MemberId>& voters) const;
+  void CheckQuorumRemains(const Config& next) const;
   // One that holds promotions back, by preference a silent one. Empty if none does.
   MemberId VoterUnawareOfJoiners() const;
   bool Equipped(const Peer& joiner) const;

@@ -63,7 +63,8 @@ bool Leader::FarBehind(const Peer& peer) const {
 }
 
 // A configuration counts once it is logged, so one that cannot commit could not be undone either.
-void Leader::CheckQuorumRemains(const std::vector<MemberId>& voters) const {
+void Leader::CheckQuorumRemains(const Config& next) const {
+  const std::vector<MemberId> voters = next.Voters();
   std::vector<MemberId> unable;
   for (const MemberId& voter : voters) {
     const Peer* peer = Find(voter);
@@ -72,7 +73,10 @@ void Leader::CheckQuorumRemains(const std::vector<MemberId>& voters) const {
                                              peer->progress().match.any >= roll_call_;
     if (!works) unable.push_back(voter);
   }
-  if (voters.size() - unable.size() >= MajorityOf(voters.size())) return;
+  const bool one_can_lead = std::ranges::any_of(voters, [&](const MemberId& voter) {
+    return next.PriorityOf(voter) > 0 && !Contains(unable, voter);
+  });
+  if (one_can_lead && voters.size() - unable.size() >= MajorityOf(voters.size())) return;
   Fail(Code::kNodeNotFound,
        "that would stop the set, since too few of the remaining members work. Down or catching "
        "up: {}. Start or remove those first",
@@ -85,7 +89,7 @@ Position Leader::ChangeMembership(const MembershipChange& change) {
          "an earlier change of membership or leadership has not finished; try again");
   }
   const Config next = ChangedConfig(ConfigWithReportedSeeds(), change);
-  if (next.Voters() != node_.config().Voters()) CheckQuorumRemains(next.Voters());
+  if (next.Voters() != node_.config().Voters()) CheckQuorumRemains(next);
   return LogConfig(next);
 }
 

@@ -85,6 +85,10 @@ std::optional<raft::MembershipChange> NextChange(const raft::Status& status,
   return change;
 }
 
+bool Shrinks(const raft::Config& config, const raft::MembershipChange& change) {
+  return change.kind == Kind::kRemove || config.IsVoter(change.member);
+}
+
 void CheckWanted(const raft::Config& wanted, int set_version) {
   raft::CheckVoterCount(wanted.Voters().size(), /*spare=*/true);
   CheckAddresses(wanted.Ids());
@@ -256,7 +260,7 @@ class ReachMembership {
   // A removal waits until those that remain have synced a new entry, or have had the time to.
   bool KnowsWhoWorks(raft::Node& node, const raft::Status& status,
                      const raft::MembershipChange& change) {
-    if (change.kind != Kind::kRemove) return true;
+    if (!Shrinks(status.config, change)) return true;
     if (roll_call_ == 0) {
       roll_call_ = node.CallRoll();
       roll_call_at_ = status.now;
@@ -270,7 +274,7 @@ class ReachMembership {
   }
 
   void Try(raft::Node& node, const raft::Status& status, const raft::MembershipChange& change) {
-    if (change.kind == Kind::kRemove) CheckRoomRemains(gossip_().members, change.member);
+    if (Shrinks(status.config, change)) CheckRoomRemains(gossip_().members, change.member);
     try {
       node.ChangeMembership(change);
       changed_ = true;

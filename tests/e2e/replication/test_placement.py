@@ -120,6 +120,15 @@ def test_a_remote_site_makes_no_majority_until_it_is_forced(make_set):
     assert remote.hello()["tags"] == {"site": "far"}
 
 
+def test_a_vote_that_the_set_needs_is_not_taken(make_set):
+    members = make_set(3)
+    frozen, needed = members.followers()
+    frozen.pause()
+    with pytest.raises(OperationFailure, match="would stop the set"):
+        place(members, {needed: {"votes": 0, "priority": 0}})
+    members.client.shop.invoices.insert_one({})
+
+
 def test_settings_that_make_no_sense_change_nothing(make_set):
     members = make_set(3)
     follower, before = members.followers()[0], configuration(members)

@@ -199,6 +199,10 @@ TEST_F(FitnessTest, PriorityZeroOnlyPassesItsLogOn) {
 
 TEST_F(FitnessTest, SomeVoterMustBeAbleToLead) {
   EXPECT_THROW(Prioritize({{"a", 0}, {"b", 0}, {"c", 0}, {"d", 0}, {"e", 0}}), Error);
+  Prioritize({{"b", 0}, {"c", 0}, {"d", 0}});
+  Stop("e");
+  Tick(2 * kSecond);
+  EXPECT_THROW(node('a').ChangeMembership({MembershipChange::Kind::kRemove, "a"}), Error);
 }
 
 }  // namespace
