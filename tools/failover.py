@@ -24,6 +24,7 @@ from pinned_sets import Layout, Member, System, await_healthy, running
 
 Client = pymongo.MongoClient[dict[str, object]]
 INDEX = {"key": {"firm": 1, "status": 1, "due": 1}, "name": "failover"}
+WITHOUT_BUILD = {"follower-wipe"}  # So that the copy's own cost shows.
 NORMAL_SECONDS = 3  # Before each fault.
 WATCH_SECONDS = 5  # After it, under heavy load.
 
@@ -68,16 +69,17 @@ def run_trial(
     with Client(layout.uri) as client:
         before = term(client)
         pace = {} if heavy else {"docsPerSecond": 15}
-        client.bench.command(
-            {"createIndexes": "invoices", "indexes": [INDEX], "wait": False} | pace
-        )
+        if fault not in WITHOUT_BUILD:
+            build = {"createIndexes": "invoices", "indexes": [INDEX], "wait": False}
+            client.bench.command(build | pace)
     faults = Faults(layout, members)
     with contextlib.contextmanager(FAULTS[fault])(faults):
         time.sleep(WATCH_SECONDS if heavy else 2)
         ended = time.time()
     await_healthy(layout.addresses)
     with Client(layout.uri) as client:
-        client.bench.invoices.drop_index(str(INDEX["name"]))
+        if fault not in WITHOUT_BUILD:
+            client.bench.invoices.drop_index(str(INDEX["name"]))
         return Trial(calm_until, faults.struck_at, ended, term(client) - before)
 
 

@@ -18,6 +18,10 @@ class Faults:
         self.follower = random.choice([each for each in members if each is not self.leader])
         self.struck_at = time.time()
 
+    def none(self) -> Iterator[None]:
+        """For the cost of the build alone."""
+        yield
+
     def kill(self) -> Iterator[None]:
         self.struck_at = time.time()
         self.leader.kill()

@@ -66,12 +66,6 @@ std::shared_ptr<const Log> Writer::log() const {
   return log_;
 }
 
-std::chrono::milliseconds Writer::SyncTime() const {
-  const Clock::time_point now = Clock::now();
-  const Clock::duration present = now - std::min(now, syncing_since_.load());
-  return std::chrono::floor<std::chrono::milliseconds>(std::max(present, last_sync_time_.load()));
-}
-
 void Writer::Stop() {
   {
     const std::lock_guard lock(mutex_);
@@ -109,16 +103,13 @@ void Writer::Work() {
 }
 
 bool Writer::Commit(const std::vector<raft::Write>& writes) {
-  syncing_since_ = Clock::now();
   while (true) {
     const auto start = Clock::now();
     try {
       const Log::Times times = log_->Commit(writes, compress_time_);
       compress_time_ = std::min<Clock::duration>(compress_time_ + times.delay - times.compressing,
                                                  kMostCompressTime);
-      last_sync_time_ = Clock::now() - start;
-      syncing_since_ = kNoDeadline;
-      metrics::log_sync_time.Record(last_sync_time_.load());
+      metrics::log_sync_time.Record(Clock::now() - start);
       break;
     } catch (const Error& error) {
       if (error.code() != Code::kOutOfDiskSpace) throw;

@@ -43,8 +43,6 @@ class Writer {
 
   std::shared_ptr<const Log> log() const;
   bool disk_full() const { return disk_full_; }
-  // How long the last write took to become durable, or the present one has taken if that is longer.
-  std::chrono::milliseconds SyncTime() const;
 
   // First writes what was submitted, unless the disk is full.
   void Stop();
@@ -65,8 +63,6 @@ class Writer {
   Mark& mark_;
   const Listener listener_;
   std::atomic<bool> disk_full_ = false;
-  std::atomic<Clock::time_point> syncing_since_ = kNoDeadline;
-  std::atomic<Clock::duration> last_sync_time_{};
   // The thread compresses for as long as the disk has delayed it, and no longer. So a slow disk
   // gets half the bytes, and a fast one costs no processor time.
   Clock::duration compress_time_{};
