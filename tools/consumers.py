@@ -12,6 +12,7 @@ import os
 import shutil
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -57,6 +58,8 @@ def beside_archiver(options: argparse.Namespace, uri: str, archive: Path, hold: 
                 time.sleep(0.1)
         finally:
             archiver.terminate()
+    if traffic.result()["a second"] < 0.98 * options.rate:
+        sys.exit("the rate was not held, so the writes to replay cannot be counted")
     return traffic.result() | {"longest trail, s": max(trails)}
 
 

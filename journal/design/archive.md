@@ -24,6 +24,7 @@ make copies of the archive race with it.
 **Late stamps.** A stamp is a time that a majority's clocks have reached. It stands still while the leader hears no majority, or needs a slow clock (KB748), and a write then looks older than it is.
 That can happen with perfect clocks, after a pause of the followers. Holding writes until the time is known would make service depend on clocks. Stamping with the median would let one fast
 clock of two move the time for good. So the leader marks such a stamp, and a restore that would end on one fails. A base takes its time from the first unmarked stamp after it.
+The first rule missed slow links, on which the others' clocks look slow (KB843, found by an independent, model-run check). Members now tell each other their readings, whose sum is the round trip.
 
 **The archive's age** is a replicated record. In members' memory, a dead archiver and a restart would together have silenced the alarm.
 

@@ -53,10 +53,14 @@ void CopyBase(const Folder& folder, const Base& base, const fs::path& store,
 // Applies the entries that were stamped before a time.
 class Replay {
  public:
-  Replay(replica::StateMachine& machine, int64_t time_ms)
-      : machine_(machine), history_(machine.AppliedHistory()), time_ms_(time_ms) {}
+  Replay(replica::StateMachine& machine, const Base& base, int64_t time_ms)
+      : machine_(machine),
+        history_(machine.AppliedHistory()),
+        time_ms_(time_ms),
+        exact_ms_(base.time_ms) {}
 
   void Apply(std::span<const raft::Entry> entries) {
+    if (ended_) return;  // A late stamp can end it before the last slice.
     const Position applied = machine_.AppliedPosition();
     if (entries.empty() || entries.front().position > applied + 1 ||
         entries.back().position < applied) {
@@ -69,12 +73,12 @@ class Replay {
   }
 
   // Returns the text of the restored directory's origin.
-  std::string Finish() {
+  std::string Finish(const Slice& last) {
     if (late_) {
       Fail(Code::kInvalidOptions,
            "the set could not tell the time around {}, since it could not compare a majority's "
-           "clocks. Restore to an earlier or a later time",
-           FormatInstant(time_ms_));
+           "clocks. Try {} or {}",
+           FormatInstant(time_ms_), FormatInstant(exact_ms_), FormatInstant(last.time_ms + 1));
     }
     machine_.Sync();
     return fmt::format("{}\n{}",
@@ -84,11 +88,12 @@ class Replay {
 
  private:
   bool Takes(const raft::Entry& entry) {
-    if (ended_ || entry.kind != raft::EntryKind::kData) return !ended_;
+    if (entry.kind != raft::EntryKind::kData) return true;
     const Stamp stamp = effect::StampOf(entry.payload.bytes()).value_or(Stamp());
     ended_ = stamp.wall_ms >= time_ms_;
     if (ended_) return false;
     late_ = effect::HasLateStamp(entry.payload.bytes());
+    if (!late_) exact_ms_ = stamp.wall_ms;
     seconds_ = stamp.ClusterTime(entry.position) >> kSecondsShift;
     return true;
   }
@@ -96,6 +101,7 @@ class Replay {
   replica::StateMachine& machine_;
   History history_;
   const int64_t time_ms_;
+  int64_t exact_ms_;  // The last stamp taken that was not late.
   bool ended_ = false;
   bool late_ = false;  // The last write taken may have begun after the time.
   uint64_t seconds_ = 0;
@@ -121,9 +127,9 @@ void RestoreFrom(const Folder& folder, const Base& base, const Log& log, int64_t
                   {.copy = [&](const fs::path& store) { CopyBase(folder, base, store, progress); },
                    .replay =
                        [&](replica::StateMachine& machine) {
-                         Replay replay(machine, time_ms);
+                         Replay replay(machine, base, time_ms);
                          ReplayLog(folder, log, replay, progress);
-                         return replay.Finish();
+                         return replay.Finish(*log.back());
                        }});
 }
 

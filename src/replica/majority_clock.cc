@@ -27,25 +27,30 @@ void MajorityClock::SetVoters(std::vector<MemberId> others) {
   Rank();
 }
 
-void MajorityClock::Hear(const MemberId& member, int64_t wall_ms, LocalTime now) {
+void MajorityClock::Hear(const MemberId& member, int64_t wall_ms, LocalTime now,
+                         int64_t round_trip_ms) {
   const Reading reading{wall_ms - now.steady_ms, now.steady_ms};
   Reading& kept = readings_.try_emplace(member, reading).first->second;
   if (reading.offset_ms >= kept.offset_ms || now.steady_ms - kept.steady_ms >= kBestReadingMs) {
     kept = reading;
   }
   kept.last_wall_ms = wall_ms;
+  kept.round_trip_ms = round_trip_ms;
   Rank();
 }
 
 void MajorityClock::Rank() {
   std::vector<int64_t> offsets;
   std::vector<int64_t> heard;
+  int64_t round_trip_ms = 0;
   for (const MemberId& voter : others_) {
     if (const auto found = readings_.find(voter); found != readings_.end()) {
       offsets.push_back(found->second.offset_ms);
       heard.push_back(found->second.last_wall_ms);
+      round_trip_ms = std::max(round_trip_ms, found->second.round_trip_ms);
     }
   }
+  longest_round_trip_ms_ = round_trip_ms;
   std::ranges::sort(offsets, std::greater());
   std::ranges::sort(heard, std::greater());
   const auto latest = [](const std::vector<int64_t>& all, size_t members, int64_t otherwise) {
@@ -72,6 +77,13 @@ int64_t MajorityClock::ReachedMillis(LocalTime now) const {
 // The others' silence must not hold dates back, so their upper bound has no ceiling.
 int64_t MajorityClock::NowMillis(LocalTime now) const {
   return Bounded(now, Carried(now, earliest_median_), now.steady_ms + latest_median_);
+}
+
+// Slow messages make the others' clocks look slow, by up to a round trip.
+bool MajorityClock::MayBeLate(int64_t stamp_ms, LocalTime now) const {
+  const bool delayed =
+      stamp_ms < now.wall_ms && now.wall_ms - stamp_ms <= longest_round_trip_ms_ + kToleranceMs;
+  return !known_ || delayed || NowMillis(now) > stamp_ms + kToleranceMs;
 }
 
 }  // namespace underway::replica

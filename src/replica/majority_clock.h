@@ -28,7 +28,8 @@ class MajorityClock {
 
   // These two belong to one thread. `others` are the voters besides this member.
   void SetVoters(std::vector<MemberId> others);
-  void Hear(const MemberId& member, int64_t wall_ms, LocalTime now = LocalTime::Now());
+  void Hear(const MemberId& member, int64_t wall_ms, LocalTime now = LocalTime::Now(),
+            int64_t round_trip_ms = 0);
 
   // The rest are for any thread.
 
@@ -40,6 +41,8 @@ class MajorityClock {
   // The best guess: the median of this member's clock and those that it has heard. In a tie it is
   // the later one, since a document with too early a date would expire too soon.
   int64_t NowMillis(LocalTime now = LocalTime::Now()) const;
+  // Whether that stamp may be earlier than the true time, even if all clocks are right.
+  bool MayBeLate(int64_t stamp_ms, LocalTime now) const;
 
  private:
   static constexpr int64_t kNoBound = INT64_MAX / 2;
@@ -48,6 +51,7 @@ class MajorityClock {
     int64_t offset_ms = 0;     // Of the member's wall clock, from this member's steady clock.
     int64_t steady_ms = 0;     // When it was taken.
     int64_t last_wall_ms = 0;  // What the member said last, which may be a later reading.
+    int64_t round_trip_ms = 0;
   };
 
   void Rank();
@@ -57,6 +61,7 @@ class MajorityClock {
   std::map<MemberId, Reading> readings_;
   std::atomic<bool> known_ = false;
   std::atomic<int64_t> ceiling_ms_ = kNoBound;  // No later time counts as reached.
+  std::atomic<int64_t> longest_round_trip_ms_ = 0;
   // Offsets, as in a Reading.
   std::atomic<int64_t> reached_by_others_ = -kNoBound;  // By a majority without this member.
   std::atomic<int64_t> reached_with_own_ = kNoBound;    // By enough to make a majority with it.

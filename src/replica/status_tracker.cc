@@ -60,6 +60,18 @@ MemberStatus ReadGossip(Reader& reader, int64_t& wall_ms) {
   return member;
 }
 
+// The gossip goes on with how far ahead each member's clock looked to its sender. In the sum of two
+// members' views of each other, their offset cancels and the delays remain.
+int64_t ReadRoundTrip(Reader& reader, const MemberId& self, const MemberStatus& sender) {
+  int64_t millis = 0;
+  for (uint64_t left = reader.done() ? 0 : reader.Varint(); left > 0; --left) {
+    const bool own = reader.Bytes() == self;
+    const auto ahead_ms = reader.Fixed<int64_t>();
+    if (own) millis = -(ahead_ms + sender.clock_ahead_ms);
+  }
+  return millis;
+}
+
 }  // namespace
 
 std::string_view StateName(State state) {
@@ -126,6 +138,11 @@ void StatusTracker::PutGossip(std::string& out) const {
   PutVarint(out, 0);  // Likewise.
   PutBytes(out, own_.member.release);
   PutFixed(out, own_.member.store_history_id);
+  PutVarint(out, heard_.size());
+  for (const auto& [id, heard] : heard_) {
+    PutBytes(out, id);
+    PutFixed(out, heard.member.clock_ahead_ms);
+  }
 }
 
 void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
@@ -140,15 +157,16 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
   const Heard before =
       std::exchange(heard, {.set_id = reader.Fixed<uint64_t>(), .when = Clock::now()});
   MemberStatus& member = heard.member;
-  int64_t wall_ms = 0;
+  int64_t wall_ms = 0, round_trip_ms = 0;
   try {
     member = ReadGossip(reader, wall_ms);
+    round_trip_ms = ReadRoundTrip(reader, options_.self, member);
   } catch (const Error&) {
     heard.too_old = true;
     return;
   }
   member.id = from;
-  if (listed(from)) clock_.Hear(from, wall_ms);
+  if (listed(from)) clock_.Hear(from, wall_ms, LocalTime::Now(), round_trip_ms);
   if (raft::Contains(member.unheard, options_.self)) {
     heard.deaf_since = before.deaf_since.value_or(heard.when);
   }

@@ -195,12 +195,10 @@ Position Sequencer::Propose(std::string payload, replica::LocalTime now) {
   }
   if (stamps_) {
     const replica::MajorityClock& clock = replica_.clock();
-    const bool known = clock.known();
-    if (known)
+    if (clock.known()) {
       stamp_ = stamp_.Next(tail_ != 0 ? tail_ : replica_.applied(), clock.ReachedMillis(now));
-    const bool held_back =
-        clock.NowMillis(now) > stamp_.wall_ms + replica::MajorityClock::kToleranceMs;
-    effect::AddStamp(payload, stamp_, /*late=*/!known || held_back);
+    }
+    effect::AddStamp(payload, stamp_, clock.MayBeLate(stamp_.wall_ms, now));
   }
   const auto position = replica_.Propose(term_, std::move(payload));
   if (!position) throw Wait{0, "leadership is being handed over"};

@@ -44,6 +44,22 @@ TEST(MajorityClock, DelayedMessagesLeaveTheOwnClockInUse) {
   EXPECT_EQ(clock.ReachedMillis({kTrue + 2500, 2500}), kTrue - kDay);
 }
 
+TEST(MajorityClock, AStampIsLateIfSlowMessagesOrSilenceCouldExplainIt) {
+  const auto late = [](int64_t behind_ms, int64_t round_trip_ms, int64_t silence_ms) {
+    MajorityClock clock;
+    clock.SetVoters({"b", "c"});
+    for (const char* member : {"b", "c"})
+      clock.Hear(member, kTrue - behind_ms, {kTrue, 0}, round_trip_ms);
+    const LocalTime now{kTrue + silence_ms, silence_ms};
+    return clock.MayBeLate(clock.ReachedMillis(now), now);
+  };
+  EXPECT_FALSE(late(300, 600, 0));
+  EXPECT_TRUE(late(600, 600, 0));
+  EXPECT_TRUE(late(3000, 3000, 0));
+  EXPECT_FALSE(late(3000, 2, 0));  // Its own clock is fast.
+  EXPECT_TRUE(late(0, 2, 2000));
+}
+
 TEST(MajorityClock, AJumpOfTheSteadyClockReachesNothing) {
   MajorityClock clock;
   clock.SetVoters({"b", "c"});
