@@ -14,6 +14,7 @@ constexpr double kLiftedAt = 4;
 constexpr double kSameWithin = 0.2;
 constexpr double kRepeatedWithin = 0.1;  // From one interval to the next.
 constexpr double kFullUse = 0.8;         // Of the limit. Work that moves less does not test it.
+constexpr double kHeldBack = 0.87;       // Of the limit.
 constexpr Seconds kLeastPatience{0.6};
 constexpr Seconds kMostPatience{40};
 // A capacity that was found only once may be an accident, so it lapses slowly even if untested.
@@ -35,6 +36,8 @@ constexpr double kLeastOperations = 12;  // In an interval.
 
 constexpr double kFarFaster = 1.5;
 constexpr double kFloorShare = 0.25;  // Of the peak.
+constexpr double kSpareOfRequests =
+    0.45;  // A disk that serves them very likely has this much more.
 constexpr double kVerySlow = 20 << 20;
 constexpr double kManyOperations = 2000;  // In a second. So many transfers keep up with any job.
 constexpr Seconds kShortMemory{1};
@@ -109,6 +112,10 @@ void DiskBudget::Judge(DiskUse moved, double stalled_share) {
   const bool testing = unusual && Growth() >= kNearShare;
   const bool repeated = same(unit_, interval_.before, kRepeatedWithin);
   const bool known = same(unit_, capacity_, kSameWithin);
+  // Until the capacity is trusted, the disk must hold the work below its limit to confirm it.
+  const bool held_back =
+      patience_ == kMostPatience || moved.*unit_ < kHeldBack * capacity_.*unit_ * Growth();
+  if (known && testing && !held_back) return;
   if (known && testing && (limited || stalled_share > kPlainStalls)) {
     moved.*unit_ = (moved.*unit_ + capacity_.*unit_) / 2;
     // Work at its limit moves the same rate at any stall. A disk that was lately far faster shows
@@ -139,6 +146,7 @@ void DiskBudget::Observe(Seconds elapsed, DiskUse requests) {
   }
   throughput_ = std::lerp(throughput_, moved, weight);
   if (moved > 0) peak_ = std::max(throughput_, peak_ * std::exp(-elapsed / kPeakMemory));
+  if (unit_ == &DiskUse::bytes) peak_ = std::max(peak_, kSpareOfRequests * requests_.bytes);
   const double stalled = std::exchange(stalled_, {}) / elapsed;
   usual_stalls_ *= std::exp(-elapsed / kPeakMemory);
   if (Growth() < kNearShare && worked_ > kLongestRest) {  // By then the queue has drained.

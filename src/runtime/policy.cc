@@ -10,6 +10,7 @@ constexpr std::chrono::milliseconds kMostApplyLag{100};
 // Jobs in the idle class seldom make requests wait for a core, and a noisy machine often does.
 constexpr double kSocketTolerance = 4;
 constexpr Seconds kDiskSharedFor{3};
+constexpr double kBytesPerRead = 8 << 10;  // Of a request.
 
 }  // namespace
 
@@ -31,7 +32,8 @@ void Policy::ObserveWaits(const Waits& waits, Seconds elapsed) {
   const int64_t reads = waits.table_reads - std::exchange(table_reads_, waits.table_reads);
   since_disk_request_ = syncs + reads > 0 ? Seconds::zero() : since_disk_request_ + elapsed;
   sync_.Observe(waits.log_syncs, elapsed);
-  disk_[kRead].Observe(elapsed, {.operations = static_cast<double>(reads)});
+  disk_[kRead].Observe(elapsed,
+                       {kBytesPerRead * static_cast<double>(reads), static_cast<double>(reads)});
   const auto logged =
       static_cast<double>(waits.log_bytes - std::exchange(log_bytes_, waits.log_bytes));
   disk_[kWrite].Observe(elapsed, {logged, kOperationsPerSync * static_cast<double>(syncs)});

@@ -27,7 +27,7 @@ struct Disk {
     const double cost = std::max(bytes / cap.bytes, operations / cap.operations);
     free_at = std::max(free_at, now);
     for (; accident_at < free_at; accident_at += Exponential(accident_gap)) {
-      free_at = std::max(free_at, accident_at + Exponential(0.015));
+      free_at = std::max(free_at, accident_at + Exponential(accident_length));
     }
     if (!beats) return (free_at += std::max(cost, bytes / kFastBytes)) + kLatency;
     // Fast until a beat's allowance is spent, and then stopped until the next. What one beat
@@ -41,6 +41,7 @@ struct Disk {
   DiskCap cap;
   bool beats = false;
   double accident_gap = 0;  // The mean time between stalls that have other causes.
+  double accident_length = 0.015;
   double accident_at = accident_gap > 0 ? 0 : kUnlimited;
   double free_at = 0;
   double spent_until = 0;
@@ -251,6 +252,22 @@ TEST(DiskPolicy, AMomentsSlownessOfAFastDiskIsSoonForgotten) {
   simulation.disk.cap = {};
   simulation.Run(3, 4);
   EXPECT_GT(simulation.Run(10, 4).bytes_per_second, 0.9 * fast);
+}
+
+// Work that keeps to a limit moves the same rate through any stall, just as it would under a cap.
+TEST(DiskPolicy, SlightStallsDoNotConfirmWhatABadStartSuggested) {
+  for (const double gap : {0.03, 0.05, 0.1}) {
+    for (const double start : {0.6, 0.8, 1.0, 1.2}) {
+      const Disk busy{.accident_gap = gap, .accident_length = 0.005};
+      const double alone = Simulation(busy).Run(20, 4, false).bytes_per_second;
+      Simulation simulation(busy);
+      simulation.disk.cap.bytes = 6 * kMiB;
+      RunJob(simulation, start);
+      simulation.disk.cap = {};
+      simulation.Run(8, 4);
+      EXPECT_GT(simulation.Run(10, 4).bytes_per_second, 0.6 * alone) << gap << ' ' << start;
+    }
+  }
 }
 
 TEST(DiskPolicy, TakesWhatABulkLoadLeavesWhenItEnds) {
