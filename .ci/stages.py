@@ -9,7 +9,7 @@ from graph import Load, Stage, run
 # The end-to-end tests that also run under the thread sanitizer.
 THREADED = (
     "tests/e2e/*/test_{peers,membership,catch_up,writes,build_crashes,unique,migration,"
-    "backup,commands,protocol,security,statement_jobs,transactions}.py"
+    "backup,commands,protocol,security,statement_jobs,transactions,archive,events}.py"
 )
 ASAN = "SANITIZE=asan"
 TSAN = "SANITIZE=tsan"
