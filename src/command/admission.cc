@@ -81,8 +81,8 @@ bool MustAskLeader(Call& call) {
   const Request& request = call.request();
   const bool names_snapshot = request.at_cluster_time != 0 || request.at_position != 0;
   if (!call.client().driver.hides_cluster_time || names_snapshot || request.available) return false;
-  // An explicit session says all that it has seen.
-  if (call.service().topology().Current()->advertised()) return request.after_cluster_time == 0;
+  // Even an afterClusterTime proves nothing: the driver leaves an old one in later reads.
+  if (call.service().topology().Current()->advertised()) return true;
   if (!call.member().replica().status().leader.empty()) return true;
   Fail(Code::kNotPrimaryOrSecondary,
        "this member has no leader, and its data may be old. To read that data, add "

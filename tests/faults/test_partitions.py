@@ -51,6 +51,16 @@ def test_a_node_read_that_was_sent_to_a_follower_just_cut_off_is_not_answered_fr
         assert direct.command(COUNT)["code"] == 13436
 
 
+def test_an_old_time_in_a_node_read_does_not_hide_a_later_write(members):
+    seen = members.client.test.command("insert", "c", documents=[{}])["operationTime"]
+    members.wait_until_caught_up()
+    follower = members.followers()[0]
+    with node_connection(follower) as pooled:
+        isolate(members, follower)
+        members.client.test.c.insert_one({})
+        assert "n" not in pooled.command(COUNT | {"readConcern": {"afterClusterTime": seen}})
+
+
 def test_a_follower_that_the_leader_does_not_hear_fails_status(members):
     mute = members.followers()[0]
     members.network.cut([mute], members.members)
