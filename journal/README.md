@@ -86,6 +86,7 @@ The lists below say what each design note decided.
 ## Moving data
 
 - [A mirror reads again what has changed](design/mirror.md): Events only say what to look at, so copying, following, comparing and recovering are one mechanism.
+- [Pipelines that write](design/out-and-merge.md): `$out` ends in a rename, and `$merge` is a transaction, or one for each batch.
 
 ## Security
 

@@ -117,7 +117,6 @@ std::unique_ptr<aggregate::Pipeline> OpenPipeline(Call& call, const Request& req
 }
 
 std::vector<Command> AggregateCommands() {
-  // No stage writes, so there is nothing for bypassDocumentValidation to bypass.
   return {{"aggregate",
            Aggregate,
            Kind::kRead,

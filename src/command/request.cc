@@ -10,6 +10,7 @@
 #include "base/short_bytes.h"
 #include "bson/compare.h"
 #include "bson/validate.h"
+#include "command/outputs.h"
 #include "command/trailers.h"
 
 namespace underway::command {
@@ -243,6 +244,7 @@ void GatherBatch(std::vector<wire::Sequence> sequences, Request& request) {
 
 void Request::Parse(wire::Message message) {
   ParseBody(message.body, *this);
+  if (command->name == "aggregate") NoteOutputStage(*this);
   if (!message.legacy_database.empty()) {
     if ((command->traits & kByQuery) == 0)
       Unsupported(fmt::format("OP_QUERY for {}", command->name));

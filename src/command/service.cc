@@ -54,6 +54,7 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
     ReleaseHungClients();
     read_relief_.Tick();
     unconfirmed_logins_.Confirm();
+    outputs_.Sweep();
   });
 }
 
@@ -79,6 +80,7 @@ void Service::Stop() {
   disk_pool_.Stop();
   query_pool_.Stop();
   check_pool_.Stop();
+  outputs_.Stop();
   status_pool_.Stop();
   tidying_.reset();
 }

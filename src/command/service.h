@@ -16,6 +16,7 @@
 #include "command/cursors.h"
 #include "command/first_reads.h"
 #include "command/listing_fence.h"
+#include "command/outputs.h"
 #include "command/read_relief.h"
 #include "command/topology.h"
 #include "command/write_numbers.h"
@@ -75,6 +76,7 @@ class Service {
   WriteNumbers& write_numbers() { return write_numbers_; }
   ListingFence& listing_fence() { return listing_fence_; }
   CommitQuorums& commit_quorums() { return commit_quorums_; }
+  Outputs& outputs() { return outputs_; }
   // For checking large messages.
   // Of requests, in any of the pools.
   runtime::FairQueue& turns() { return turns_; }
@@ -127,6 +129,7 @@ class Service {
   Pool check_pool_;
   Pool disk_pool_;
   Pool status_pool_;
+  Outputs outputs_{member_};
   std::optional<runtime::Periodic> tidying_;
 };
 

@@ -240,6 +240,7 @@ def test_drops_renames_and_index_changes_are_followed(source, target, make_mirro
                 swap,
                 swap,
                 leave_and_return,
+                lambda: db[one].aggregate([{"$limit": 900}, {"$out": other}]),
                 lambda: rename(f"shop.{one}", f"shop.{other}"),
                 lambda: (db[one].drop(), db[one].insert_many({} for _ in range(300))),
                 lambda: db[one].create_index(field, unique=field == "n", sparse=True),

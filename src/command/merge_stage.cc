@@ -1,0 +1,190 @@
+#include "command/merge_stage.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "bson/builder.h"
+#include "bson/json.h"
+#include "catalog/change.h"
+#include "expr/arena.h"
+#include "filter/path.h"
+#include "store/snapshot.h"
+#include "update/stored.h"
+#include "update/update.h"
+#include "write/transaction.h"
+
+namespace underway::command {
+namespace {
+
+using bson::Type;
+
+constexpr Code kNoMatchingDocument{13113};
+constexpr Code kBadOnValue{51132};
+constexpr Code kBadModes{51181};
+constexpr Code kNoUniqueIndex{51183};
+
+bson::Value ValueAt(bson::View document, std::string_view path) {
+  const auto [name, rest] = filter::SplitPath(path);
+  const bson::Value value = document[name];
+  if (!rest) return value;
+  return value.is(Type::kDocument) ? ValueAt(value.AsView(), *rest) : bson::Value();
+}
+
+std::string_view OneOf(const Arguments& options, std::string_view name,
+                       std::initializer_list<std::string_view> modes) {
+  const std::string_view mode = options.Optional(name, bson::ToString).value_or(*modes.begin());
+  if (std::ranges::count(modes, mode) == 0)
+    Fail(Code::kBadValue, "'{}' is not a mode of {}", mode, name);
+  return mode;
+}
+
+}  // namespace
+
+std::string OutputNamespace(const bson::Element& field, std::string_view database) {
+  bson::Element collection = field;
+  if (field.value.is(Type::kDocument)) {
+    const Arguments parts(field.name, field.value.AsView(), {"db", "coll"});
+    database = parts.Optional("db", bson::ToString).value_or(database);
+    collection = parts["coll"];
+  }
+  CheckDatabaseName(database);
+  CheckText(collection);
+  std::string ns = fmt::format("{}.{}", database, ToString(collection));
+  catalog::CheckNamespace(ns);
+  return ns;
+}
+
+std::string MergeStage::Into(const bson::Element& stage, std::string_view database) {
+  return OutputNamespace(stage.value.is(Type::kString) ? stage : Field(ToDocument(stage), "into"),
+                         database);
+}
+
+MergeStage::MergeStage(const bson::Element& stage, std::string ns, expr::Variables variables)
+    : ns_(std::move(ns)), variables_(std::move(variables)) {
+  const Arguments options("$merge",
+                          stage.value.is(Type::kString) ? bson::View() : ToDocument(stage),
+                          {"into", "on", "let", "whenMatched", "whenNotMatched"});
+  if (options["on"].value.is(Type::kArray)) {
+    for (const bson::Element& path : options.Array("on")) on_.insert(ToString(path));
+    if (on_.empty()) Fail(Code::kBadValue, "the 'on' of $merge needs a field");
+  } else {
+    on_.insert(options.Optional("on", bson::ToString).value_or("_id"));
+  }
+  when_not_matched_ = OneOf(options, "whenNotMatched", {"insert", "discard", "fail"});
+  if (options["whenMatched"].value.is(Type::kArray)) {
+    when_matched_ = "";
+    pipeline_ = options["whenMatched"].value;
+    std::vector<bson::Element> names = {{"new"}};
+    for (const auto& [name, value] : options.Document("let")) {
+      expr::CheckVariableName(name);
+      let_.emplace_back(name, expr::Expression::Parse(value, variables_));
+      if (name != "new") names.push_back({name});
+    }
+    update::Update::Parse(pipeline_, {}, variables_.With(names));
+    return;
+  }
+  when_matched_ = OneOf(options, "whenMatched", {"merge", "replace", "keepExisting", "fail"});
+  if (options.Has("let")) Fail(Code{51199}, "the 'let' of $merge needs a pipeline as whenMatched");
+  if ((when_matched_ == "keepExisting" || when_matched_ == "fail") &&
+      when_not_matched_ != "insert") {
+    Fail(kBadModes, "whenMatched: {} goes only with whenNotMatched: insert", when_matched_);
+  }
+}
+
+void MergeStage::CheckIndex(const store::Snapshot& snapshot) const {
+  snapshot.catalog().RefuseView(ns_);
+  if (on_.size() == 1 && on_.contains("_id")) return;
+  const auto serves = [this](const catalog::Index& index) {
+    const bson::View key = index.spec.key;
+    return index.spec.unique && !index.spec.partial_filter &&
+           index.state == catalog::IndexState::kCommitted && key.Count() == on_.size() &&
+           std::ranges::all_of(
+               key, [this](const bson::Element& field) { return on_.contains(field.name); });
+  };
+  const catalog::Collection* collection = snapshot.catalog().Find(ns_);
+  if (collection == nullptr || std::ranges::none_of(collection->indexes, serves)) {
+    Fail(kNoUniqueIndex, "$merge needs a unique index of {} with just the fields of 'on'", ns_);
+  }
+}
+
+bson::Document MergeStage::FilterFor(bson::View result) const {
+  bson::Builder filter;
+  for (const std::string_view path : on_) {
+    const bson::Value value = ValueAt(result, path);
+    if (value.IsNullish() || value.is(Type::kArray)) {
+      Fail(kBadOnValue, "the 'on' field '{}' of $merge cannot be missing, null or an array", path);
+    }
+    filter.Open(path).Add("$eq", value).Close();
+  }
+  return filter.Finish();
+}
+
+bson::Document MergeStage::Matched(bson::View old, bson::View result) const {
+  if (when_matched_ == "keepExisting") return bson::Document(old);
+  if (when_matched_ == "replace") return update::ForReplacement(bson::Document(result), old);
+  if (when_matched_ == "fail") {
+    Fail(Code::kDuplicateKey, "E11000 duplicate key error: $merge matched the document {} of {}",
+         bson::ToJson(old["_id"]), ns_);
+  }
+  if (when_matched_ == "merge") {
+    const bson::Document set = bson::Builder().Add("$set", result).Finish();
+    return update::Update::Parse(set.view().AsDocument()).Apply(old, {});
+  }
+  expr::Arena arena;
+  const bson::Element whole{"new", result.AsDocument()};
+  std::vector<bson::Element> values;
+  values.reserve(let_.size());
+  for (const auto& [name, expression] : let_)
+    values.push_back({name, expression.Evaluate(result, arena)});
+  return update::Update::Parse(pipeline_, {}, variables_.With({&whole, 1}).With(values))
+      .Apply(old, {});
+}
+
+MergeStage::Writes MergeStage::Merge(std::span<const bson::Document> results,
+                                     const std::shared_ptr<const store::Snapshot>& snapshot,
+                                     Operation& op) const {
+  struct Slot {
+    std::optional<bson::Document> document;
+    bool is_stored = false;
+    bool is_changed = false;
+  };
+  std::vector<Slot> slots;
+  absl::flat_hash_map<std::string, size_t> slot_of;
+  size_t bytes = 0;
+  for (bson::Document result : results) {
+    if (on_.contains("_id") && result["_id"].missing()) result = update::ForInsert(result);
+    const bson::Document spec = FilterFor(result);
+    const auto [place, is_first] =
+        slot_of.try_emplace(bson::Key(spec.view().AsDocument()), slots.size());
+    Slot& slot = is_first ? slots.emplace_back() : slots[place->second];
+    if (is_first) {
+      const auto filter = filter::Filter::Parse(spec);
+      const auto plan =
+          query::Open(snapshot, ns_, {.filter = &filter, .limit = 1, .any_order = true});
+      if (const auto stored = plan->Next(op)) slot = {bson::Document(*stored), true};
+    } else if (slot.document) {
+      bytes -= slot.document->bytes().size();
+    }
+    if (slot.document) {
+      bson::Document merged = Matched(*slot.document, result);
+      slot.is_changed |= merged != *slot.document;
+      slot.document = std::move(merged);
+    } else if (when_not_matched_ == "insert") {
+      slot = {update::ForInsert(result), false, true};
+    } else if (when_not_matched_ == "fail") {
+      Fail(kNoMatchingDocument, "$merge found no document of {} for {}", ns_, bson::ToJson(spec));
+    }
+    bytes += slot.document ? slot.document->bytes().size() : 0;
+    if (bytes > write::Transaction::kMaxBytes)
+      Fail(Code::kTransactionTooLarge, "the matches are too large");
+  }
+  Writes writes;
+  for (Slot& slot : slots) {
+    if (slot.is_changed)
+      (slot.is_stored ? writes.replacements : writes.inserts).push_back(std::move(*slot.document));
+  }
+  return writes;
+}
+
+}  // namespace underway::command

@@ -1,0 +1,47 @@
+// What $merge makes of its results and of the documents that they match. Immutable.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "command/request.h"
+#include "expr/expression.h"
+#include "query/find.h"
+
+namespace underway::command {
+
+// The namespace that $out, or the `into` of $merge, names.
+std::string OutputNamespace(const bson::Element& field, std::string_view database);
+
+class MergeStage {
+ public:
+  struct Writes {
+    std::vector<bson::Document> replacements;
+    std::vector<bson::Document> inserts;
+  };
+
+  static std::string Into(const bson::Element& stage, std::string_view database);
+  // Borrows the stage.
+  MergeStage(const bson::Element& stage, std::string ns, expr::Variables variables);
+
+  // Throws unless a unique index lets a result match one document at most.
+  void CheckIndex(const store::Snapshot& snapshot) const;
+  // Each result sees what the earlier ones have done.
+  Writes Merge(std::span<const bson::Document> results,
+               const std::shared_ptr<const store::Snapshot>& snapshot, Operation& op) const;
+
+ private:
+  bson::Document FilterFor(bson::View result) const;
+  bson::Document Matched(bson::View old, bson::View result) const;
+
+  const std::string ns_;
+  const expr::Variables variables_;
+  std::set<std::string_view> on_;
+  std::string_view when_matched_ = "merge";  // Empty with a pipeline.
+  std::string_view when_not_matched_;
+  bson::Value pipeline_;
+  std::vector<std::pair<std::string_view, expr::Expression>> let_;
+};
+
+}  // namespace underway::command

@@ -1,0 +1,122 @@
+#include "command/output_writer.h"
+
+#include <future>
+
+#include "command/users.h"
+#include "job/engine.h"
+#include "member/member.h"
+#include "write/blocks.h"
+#include "write/transactions.h"
+
+namespace underway::command {
+namespace {
+
+void Check(const write::Outcome& outcome) {
+  if (outcome.overloaded) throw OverloadError("too many writes or transactions are under way");
+  if (outcome.error) throw Error(*outcome.error);
+  if (outcome.cut_by) throw Error(*outcome.cut_by);
+  if (!outcome.results.empty() && outcome.results.back().error)
+    throw Error(*outcome.results.back().error);
+}
+
+}  // namespace
+
+OutputWriter::OutputWriter(Call& call)
+    : member_(call.member()),
+      op_(call.op()),
+      term_(member_.replica().WritableTerm()),
+      client_(call.client_id()),
+      caller_(CallerOf(call)),
+      bypasses_validator_(call.arguments().Flag("bypassDocumentValidation")),
+      writing_(std::make_shared<Operation>(op_.deadline())),
+      transaction_{RandomBytes(kUuidBytes).append(call.owner()), 0, std::string(call.owner())} {}
+
+template <class T, class Start>
+T OutputWriter::Await(const Start& start, std::shared_ptr<const void> borrowed) {
+  op_.Check();
+  if (member_.replica().WritableTerm() != term_) throw NotPrimaryError();
+  const auto promise = std::make_shared<std::promise<T>>();
+  std::future<T> outcome = promise->get_future();
+  writing_->SetInline(false);
+  start([promise, writing = writing_, borrowed = std::move(borrowed)](T result) {
+    promise->set_value(std::move(result));
+  });
+  while (outcome.wait_for(std::chrono::milliseconds(20)) != std::future_status::ready) {
+    if (op_.killed()) writing_->Kill();
+    op_.Check();
+  }
+  return outcome.get();
+}
+
+catalog::Applied OutputWriter::Change(const catalog::Change& change,
+                                      const write::Precondition& precondition) {
+  const auto check = [change, precondition, caller = caller_](const catalog::Catalog& catalog) {
+    if (caller) caller->authorize(catalog);
+    write::CheckBlocks(catalog, change, /*pass=*/"");
+    if (precondition) precondition(catalog);
+  };
+  auto outcome = Await<write::ChangeOutcome>(
+      [&](const auto& done) { member_.writer().Change(change, done, check); });
+  if (outcome.error) throw Error(*outcome.error);
+  return std::move(outcome.applied);
+}
+
+void OutputWriter::AwaitIndexes(const std::string& ns, const catalog::Applied& build) {
+  for (const auto& job : build.index_names) {
+    const auto error = Await<std::optional<Error>>(
+        [&](const auto& done) { member_.jobs().AwaitLive(job.first, ns, job.second, done); });
+    if (error) throw Error(*error);
+  }
+}
+
+void OutputWriter::Write(write::Verb verb, const std::string& ns,
+                         std::vector<bson::Document> documents) {
+  if (documents.empty()) return;
+  const bool in_transaction = transaction_.txn_number != 0;
+  write::Request request{
+      .ns = ns, .verb = verb, .client = client_, .caller = caller_, .may_refuse = false};
+  if (in_transaction) request.retry = transaction_;
+  for (size_t i = 0, count = documents.size(); i < count; ++i) {
+    write::Statement& statement = request.statements.emplace_back();
+    const bson::View document = documents[i];
+    statement.keeps_empty_timestamps = true;
+    statement.bypasses_validator = bypasses_validator_;
+    if (verb == write::Verb::kInsert) {
+      statement.document = document;
+    } else {
+      statement.filter = documents.emplace_back(bson::Builder().Add(document.front()).Finish());
+      statement.update = document.AsDocument();
+    }
+  }
+  const auto start = [&](const auto& done) {
+    if (in_transaction)
+      return member_.writer().transactions().Write(std::move(request), *writing_, done);
+    member_.writer().Write(std::move(request), *writing_, done);
+  };
+  Check(Await<write::Outcome>(start,
+                              std::make_shared<std::vector<bson::Document>>(std::move(documents))));
+}
+
+void OutputWriter::Begin() {
+  ++transaction_.txn_number;
+  Check(Await<write::Outcome>([&](const auto& done) {
+    member_.writer().transactions().Begin(transaction_, *writing_, done);
+  }));
+}
+
+std::shared_ptr<const store::Snapshot> OutputWriter::Read() const {
+  return member_.writer().transactions().Read(transaction_);
+}
+
+void OutputWriter::Commit() {
+  Check(Await<write::Outcome>([&](const auto& done) {
+    member_.writer().transactions().Commit(transaction_, caller_, *writing_, done);
+  }));
+  has_committed_ = true;
+}
+
+void OutputWriter::Abort() {
+  if (transaction_.txn_number != 0) member_.writer().transactions().Abort(transaction_);
+}
+
+}  // namespace underway::command

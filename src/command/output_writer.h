@@ -1,0 +1,52 @@
+// Writes for a pipeline that ends in $out or $merge. Each call waits for its outcome, so it needs a
+// thread of its own. It throws once the request is killed or out of time.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "command/call.h"
+#include "write/writer.h"
+
+namespace underway::command {
+
+class OutputWriter {
+ public:
+  // Once the call has asked for all its rights. Borrows only its member and its operation.
+  explicit OutputWriter(Call& call);
+
+  member::Member& member() const { return member_; }
+  Operation& op() const { return op_; }
+  Term term() const { return term_; }
+
+  catalog::Applied Change(const catalog::Change& change,
+                          const write::Precondition& precondition = nullptr);
+  void AwaitIndexes(const std::string& ns, const catalog::Applied& build);
+  // Inserts the documents, or with kUpdate replaces those of their `_id`s.
+  void Write(write::Verb verb, const std::string& ns, std::vector<bson::Document> documents);
+
+  // Until Commit, writes are part of a transaction. Beginning one aborts the last.
+  void Begin();
+  std::shared_ptr<const store::Snapshot> Read() const;
+  void Commit();
+  void Abort();
+  bool has_committed() const { return has_committed_; }
+
+ private:
+  template <class T, class Start>
+  T Await(const Start& start, std::shared_ptr<const void> borrowed = nullptr);
+
+  member::Member& member_;
+  Operation& op_;
+  const Term term_;
+  const ClientId client_;
+  const std::shared_ptr<const write::Caller> caller_;
+  const bool bypasses_validator_;
+  // The writes' own, since one may go on after this has given up on it.
+  const std::shared_ptr<Operation> writing_;
+  write::Retry transaction_;
+  bool has_committed_ = false;
+};
+
+}  // namespace underway::command

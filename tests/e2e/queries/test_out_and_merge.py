@@ -1,0 +1,124 @@
+"""Pipelines that write."""
+
+import itertools
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import wait_until
+from mongodb import MongoSet
+from pymongo.errors import OperationFailure, PyMongoError
+from refusals import refused
+
+ADD = [{"$set": {"n": {"$add": ["$n", "$$new.n"]}}}]
+
+
+def stored(collection, projection=None):
+    return sorted(collection.find({}, projection), key=lambda each: repr(sorted(each.items())))
+
+
+def test_merge_answers_as_mongodb_does(db, make_set):
+    other = make_set(1, kind=MongoSet).client.db
+    chance = random.Random(1)
+    matched = [{"whenMatched": mode} for mode in ("merge", "replace", "keepExisting", "fail", ADD)]
+    matched.append({"let": {"n": "$n"}, "whenMatched": [{"$set": {"both": ["$n", "$$n"]}}]})
+    keys = ["_id", "k", ["k", "d.e"], "unindexed"]
+    for modes, unmatched, on in itertools.product(matched, ("insert", "discard", "fail"), keys):
+        results = [
+            {"k": k, "d": {"e": 0}, "n": n} | ({"_id": k} if on == "_id" else {})
+            for n, k in enumerate(chance.choices(range(chance.choice([3, 6])), k=6))
+        ]
+        stage = {"$merge": {"into": "t", "on": on, "whenNotMatched": unmatched, **modes}}
+        outcomes = []
+        for each in (db, other):
+            each.t.delete_many({})
+            each.t.create_index("k", unique=True)
+            each.t.create_index(["d.e", "k"], unique=True)
+            each.t.insert_many({"_id": k, "k": k, "d": {"e": 0}, "n": 9, "x": 1} for k in range(3))
+            try:
+                each.aggregate([{"$documents": results}, stage])
+                outcomes.append(stored(each.t, {"_id": 0}))
+            except OperationFailure as error:
+                outcomes.append(error.code)
+        assert outcomes[0] == outcomes[1], (stage, results)
+
+
+def test_out_replaces_its_target_whole_and_keeps_its_definition(db):
+    db.c.insert_many({"_id": n, "k": n} for n in range(9000))
+    db.command("create", "t", storageFormat=2, clusterBy="k", validator={"k": {"$gte": 0}})
+    db.t.create_index("k", unique=True)
+    db.t.insert_one({"_id": "old", "k": 0})
+    definition = db.t.options(), db.t.index_information()
+    for code, last in ((11000, 0), (121, -1)):
+        key = {"$cond": [{"$eq": ["$k", 8999]}, last, "$k"]}
+        with refused(code):
+            db.c.aggregate([{"$set": {"k": key}}, {"$out": "t"}])
+        assert stored(db.t) == [{"_id": "old", "k": 0}]
+    assert list(db.c.aggregate([{"$out": {"db": db.name, "coll": "t"}}])) == []
+    assert stored(db.t) == stored(db.c)
+    db.t.aggregate([{"$match": {"k": -1}}, {"$out": "t"}])
+    assert stored(db.t) == []
+    assert (db.t.options(), db.t.index_information()) == definition
+    assert sorted(db.list_collection_names()) == ["c", "t"]
+
+
+def test_a_merge_is_atomic_or_refused_unless_it_asks_for_batches(db):
+    db.c.insert_many({"_id": n, "n": 1} for n in range(200))
+    db.t.insert_one({"_id": 199, "n": 1})
+    widen = {"$set": {"x": "x" * 100_000}}
+    with refused(11000):
+        db.c.aggregate([{"$skip": 150}, widen, {"$merge": {"into": "t", "whenMatched": "fail"}}])
+    with refused(257, "runAsJob"):
+        db.c.aggregate([widen, {"$merge": "t"}])
+    assert stored(db.t) == [{"_id": 199, "n": 1}]
+    db.c.aggregate([widen, {"$merge": "t"}], comment="runAsJob")
+    db.c.aggregate([{"$merge": {"into": "t", "whenMatched": ADD}}], comment="runAsJob")
+    assert db.t.count_documents({"n": 2, "x": {"$exists": True}}) == 200
+
+
+@pytest.mark.parametrize("options", [{}, {"comment": "runAsJob"}])
+def test_merges_at_once_lose_no_increment(db, options):
+    db.c.insert_many({"_id": n, "n": 1} for n in range(20))
+    pipeline = [{"$merge": {"into": "t", "whenMatched": ADD}}]
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda _: db.c.aggregate(pipeline, **options), range(12)))
+    assert db.t.count_documents({"n": 12}) == 20
+
+
+@pytest.mark.parametrize("name", ["$out", "$merge"])
+def test_where_a_pipeline_may_not_write(shared_set, db, name):
+    db.c.insert_one({})
+    db.command("create", "view", viewOn="c")
+    with refused(166):
+        db.c.aggregate([{name: "view"}])
+    with refused(naming=name):
+        db.c.aggregate([{name: "t"}, {"$limit": 1}])
+    with db.client.start_session() as session, refused(263):
+        session.with_transaction(lambda _: db.c.aggregate([{name: "t"}], session=session))
+    with pytest.raises(PyMongoError, match="not primary"):
+        shared_set.followers()[0].client[db.name].c.aggregate([{name: "t"}])
+    db.client.admin.command("setWriteBlock", {"name": db.name, "scope": {"db": db.name}})
+    with refused(371):
+        db.c.aggregate([{name: "t"}])
+    assert sorted(db.list_collection_names()) == ["c", "view"]
+
+
+@pytest.mark.parametrize("end", ["killOp", "kill", "stop"])
+def test_an_out_that_is_cut_short_leaves_nothing(make_set, end):
+    members = make_set(3)
+    db = members.client.shop
+    db.c.insert_many({"_id": n} for n in range(3000))
+    db.t.insert_one({"_id": "old"})
+    slow = {"$set": {"n": {"$sum": {"$range": ["$_id", 2_000_000]}}}}
+    with ThreadPoolExecutor(1) as pool:
+        out = pool.submit(db.c.aggregate, [slow, {"$out": "t"}])
+        wait_until(lambda: len(db.list_collection_names()) == 3)
+        if end == "killOp":
+            admin = members.client.admin
+            (found,) = admin.command({"currentOp": 1, "command.aggregate": "c"})["inprog"]
+            admin.command("killOp", op=found["opid"])
+        else:
+            getattr(members.leader(), end)()
+        assert isinstance(out.exception(), PyMongoError)
+    wait_until(lambda: sorted(db.list_collection_names()) == ["c", "t"])
+    assert stored(db.t) == [{"_id": "old"}]
