@@ -16,6 +16,7 @@ constexpr uint64_t kRanges = 512;
 // Of the last level: what may wait above it. More saves rewrites, and is used if the disk has room.
 constexpr double kLeastWaitingShare = 0.1;
 constexpr double kMostWaitingShare = 0.25;
+constexpr double kPeakOverMean = 2;  // Of what waits above one range.
 constexpr double kShareOfFreeDisk = 0.25;
 // Up to this many times its own size, level 0 is merged with all that lies beneath.
 constexpr double kWholeMergeRatio = 2;
@@ -23,10 +24,9 @@ constexpr double kWholeMergeRatio = 2;
 constexpr double kCheapRatio = 0.7;
 // A range with this many times its size above it is merged, however little waits elsewhere.
 constexpr double kSureGain = 3;
-// Level 1 goes at least this far, or the next compaction of level 0 would fill it again.
-constexpr int kLevelAfterFirst = 3;
 constexpr uint64_t kMostRangesPerMerge = 8;
-constexpr uint64_t kCutsPerLeastTable = 8;
+constexpr uint64_t kBatchesPerLargeMerge = 4;
+constexpr uint64_t kCutsPerLeastTable = 16;
 
 uint64_t BytesOf(Tables tables) {
   uint64_t bytes = 0;
@@ -109,20 +109,26 @@ class Picker {
     return merge;
   }
 
-  // Takes it down through the free levels, and through the runs that are small enough.
+  // Takes it down to the first level that may hold it with all that it has met, as a counter
+  // carries. It then goes on through free levels and small runs.
   Merge Sink(Merge merge, int level) const {
-    // The runs of a stack then grow by equal ratios, from the top one to all that may wait.
+    // Levels grow by equal ratios, from the new run to all that a range gathers before its merge.
     const double beneath = static_cast<double>(BytesOf(merge.Overlapping(levels_[last_])));
-    const double growth = allowed_ / std::max(stored_, 1.0) * beneath / Weight(merge);
-    double ratio = std::max(1.0, std::pow(growth, 1.0 / (last_ - 2)));
+    const double gathered = kPeakOverMean * allowed_ / std::max(stored_, 1.0) * beneath;
+    auto capacity = static_cast<double>(merge.bytes);
+    const double ratio = std::max(2.0, std::pow(gathered / capacity, 1.0 / (last_ - 2)));
+    bool may_stop = false;
     for (merge.output = level; merge.output < last_; ++merge.output) {
       const Tables run = merge.Overlapping(levels_[merge.output + 1]);
-      if (run.empty()) ratio = kCheapRatio;
       const uint64_t bytes = BytesOf(run);
-      const bool small = static_cast<double>(bytes) <= ratio * static_cast<double>(merge.bytes);
-      const bool may_stop = merge.output >= (level == 0 ? 1 : kLevelAfterFirst);
-      if (may_stop && !run.empty() && !(small && Fits(merge.bytes + bytes))) break;
+      const bool cheap =
+          static_cast<double>(bytes) <= kCheapRatio * static_cast<double>(merge.bytes);
+      if (may_stop && !cheap) break;
+      if (merge.output > level && !run.empty() && !Fits(merge.bytes + bytes)) break;
       merge.Add(run);
+      capacity *= ratio;
+      may_stop |=
+          level == 0 || merge.output + 2 == last_ || static_cast<double>(merge.bytes) <= capacity;
     }
     return merge;
   }
@@ -144,7 +150,7 @@ class Picker {
       if (merge.busy) continue;
       for (size_t count = 2; count <= rest.size() && merge.bytes < batch_bytes_; ++count) {
         Merge wider = Sink(Merge(rest.first(count)), 1);
-        if (wider.busy || wider.output != merge.output) break;
+        if (wider.busy || wider.output != merge.output || wider.bytes > 2 * batch_bytes_) break;
         merge = std::move(wider);
       }
       return merge;
@@ -165,7 +171,8 @@ class Picker {
         const double gain = weight / static_cast<double>(BytesOf(oldest) + 1);
         // A table with none between it and the last level has no smaller compaction.
         const bool least = merge.bytes == table.bytes + BytesOf(oldest);
-        const bool modest = merge.bytes <= kMostRangesPerMerge * table_bytes_ + 4 * batch_bytes_ &&
+        const bool modest = merge.bytes <= kMostRangesPerMerge * table_bytes_ +
+                                               kBatchesPerLargeMerge * batch_bytes_ &&
                             Fits(merge.bytes);
         if (merge.busy || gain <= best_gain || !(least || modest)) continue;
         best_gain = gain;
@@ -200,6 +207,8 @@ class Picker {
     for (const Tables part : merge.parts) {
       for (const ListedTable& table : part) plan.tables.push_back(table.name);
     }
+    plan.long_running =
+        merge.output != last_ && merge.bytes > 2 * kBatchesPerLargeMerge * batch_bytes_;
     if (merge.output == last_) {
       // Equal parts, so that a range which has grown a little does not shed a sliver.
       const uint64_t parts = merge.bytes / table_bytes_;

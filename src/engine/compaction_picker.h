@@ -32,6 +32,7 @@ struct CompactionPlan {
   int level = 0;
   // The tables overlap no others, nor each other, so they need only move to the last level.
   bool moves = false;
+  bool long_running = false;      // On one thread, it could hold up level 0 until writes stall.
   uint64_t table_bytes = 0;       // The most that a new table takes.
   std::vector<std::string> cuts;  // New tables end before these keys,
   uint64_t least_cut_bytes = 0;   // once they take this much.

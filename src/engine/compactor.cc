@@ -50,7 +50,8 @@ bool Compactor::CompactOnce() {
   // Level 0 overlaps everything, so its compaction is divided instead.
   const bool alone = !levels[0].empty() && plan->tables[0] == levels[0][0].name;
   if (behind && !alone) Wake();
-  const bool done = Run(*plan, behind && alone ? threads_.most_threads() : 1);
+  const bool done =
+      Run(*plan, (behind && alone) || plan->long_running ? threads_.most_threads() : 1);
   lock.lock();
   for (const std::string& table : plan->tables) claimed_.erase(table);
   return done;
