@@ -408,8 +408,11 @@ TEST_F(RunnerTest, APausedComparisonIsKeptUntilItsTablesAreReplacedAndTheDiskIsS
   runner_->Start();
   EXPECT_THAT(store::DurableSnapshot::List(store()), testing::SizeIs(1));
 
-  const uint64_t free_bytes = disk_.free_bytes.exchange(JobsLine());
-  Await([&] { return store::DurableSnapshot::List(store()).empty(); });
+  const uint64_t free_bytes = disk_.free_bytes;
+  Await([&] {
+    disk_.free_bytes = JobsLine();  // Which falls as the last compactions end.
+    return store::DurableSnapshot::List(store()).empty();
+  });
   disk_.free_bytes = free_bytes;
   db_->Change(catalog::ControlJob{.job = job, .paused = false});
   AwaitIdle();
