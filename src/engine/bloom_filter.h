@@ -17,6 +17,8 @@ class BloomFilter {
   size_t keys() const { return hashes_.size(); }
   // Of the keys since the last call, of which there must be some.
   std::string Finish();
+  // `filter` is a result of Finish.
+  static bool MayHold(std::string_view filter, std::string_view key);
 
  private:
   std::vector<uint64_t> hashes_;

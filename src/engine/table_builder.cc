@@ -59,6 +59,7 @@ TableBuilder::TableBuilder(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
       compressor_(contents_.documents ? AppendLz4ByFields : AppendLz4ByTags),
       distinct_(contents_.index_section && !contents_.changes) {
   whole_key_.assign(contents_.prefix);
+  if (contents_.key_filters) key_filters_.emplace(contents_.prefix);
   rocksdb::FileOptions file_options;
   file_options.strict_bytes_per_sync = true;  // Each writeback waits for the one before.
   Require(db.GetFileSystem()->NewWritableFile(path, file_options, &file_, nullptr),
@@ -87,6 +88,9 @@ TableBuilder::TableBuilder(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
   }
   if (distinct_ && key.starts_with(*contents_.index_section)) {
     NoteIndexKey(key, value, shared);
+  }
+  if (key_filters_ && kind == sst::kValue && key.starts_with(*contents_.index_section)) {
+    key_filters_->Add(key.substr(1), value);
   }
   ++entries_;
   key_bytes_ += key.size();
@@ -198,6 +202,9 @@ TableBuilder::Handle TableBuilder::WriteProperties(uint64_t data_bytes, uint64_t
   if (distinct_ && !first_index_key_.empty()) {
     properties.emplace(sst::kDistinctProperty, first_index_key_);
   }
+  rocksdb::UserCollectedProperties filters;
+  if (key_filters_) filters = std::move(*key_filters_).Finish();
+  for (auto& [name, filter] : filters) properties.emplace(name, std::move(filter));
   // A column file is bound to the end of its table.
   if (contents_.documents) properties.emplace("underway.nonce", RandomBytes(kNonceBytes));
   BlockBuilder block(static_cast<int>(properties.size()));

@@ -16,6 +16,7 @@
 #include "engine/block_builder.h"
 #include "engine/block_compressor.h"
 #include "engine/bloom_filter.h"
+#include "engine/key_filters.h"
 
 namespace underway::engine {
 
@@ -27,7 +28,8 @@ class TableBuilder {
     // After the prefix, this byte begins an index's entries. If their index keys all differ, the
     // table says so.
     std::optional<char> index_section;
-    bool changes = false;  // To earlier tables, so it says nothing of its index keys.
+    bool changes = false;      // To earlier tables, so it says nothing of its index keys.
+    bool key_filters = false;  // See key_filters.h.
   };
 
   TableBuilder(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, Contents contents,
@@ -40,7 +42,11 @@ class TableBuilder {
   void Finish();
 
   uint64_t file_bytes() const { return appended_ + output_.size(); }
-  uint64_t held_bytes() const { return held_bytes_ + filter_.keys() * sizeof(uint64_t); }
+  uint64_t held_bytes() const {
+    // Filters of keys are copied twice to be written.
+    return held_bytes_ + filter_.keys() * sizeof(uint64_t) +
+           (key_filters_ ? 3 * key_filters_->held_bytes() : 0);
+  }
 
  private:
   using Handle = sst::Handle;
@@ -72,6 +78,7 @@ class TableBuilder {
   std::vector<uint32_t> places_;  // In `data_`, for the compressor.
   BlockCompressor compressor_;
   BloomFilter filter_;
+  std::optional<KeyFilterBuilder> key_filters_;
   ByteBuffer whole_key_;
   std::vector<Partition> index_partitions_, filter_partitions_;
   std::unique_ptr<rocksdb::FSWritableFile> file_;

@@ -15,6 +15,7 @@
 #include "engine/compaction_room.h"
 #include "engine/compactor.h"
 #include "engine/keep_after_failure.h"
+#include "engine/key_filters.h"
 #include "engine/memtable.h"
 #include "engine/properties.h"
 #include "engine/reserve_files.h"
@@ -25,6 +26,7 @@
 #include "store/column_collector.h"
 #include "store/cursor.h"
 #include "store/rocks.h"
+#include "store/target.h"
 
 namespace underway::store {
 namespace {
@@ -159,6 +161,8 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
         // It may start the program again.
         runtime::RunInUsualClass([report, fault] { report(fault); });
       }),
+      key_filters_(std::make_shared<engine::KeyFilters>(static_cast<char>(Section::kData))),
+      most_filter_bytes_(tuning.cache->GetCapacity()),
       guarded_env_(rocksdb::NewCompositeEnv(std::make_shared<engine::CompactionRoom>(
           engine::WithReserve(std::make_shared<engine::KeepAfterFailure>(env_, stopped_), *ledger_),
           *ledger_))),
@@ -177,6 +181,8 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
     const auto family = static_cast<Family>(i);
     families.emplace_back(FamilyName(family), tuning.ForFamily(family));
     if (HasPrefixes(family)) families.back().options.compaction_filter = &remover_;
+    auto& collectors = families.back().options.table_properties_collector_factories;
+    if (family == Family::kIndexes) collectors.insert(collectors.begin(), key_filters_);
   }
   files_.emplace(env_, directory_ / kFilesDirectory);
   files_->RemoveUnfinished();
@@ -281,6 +287,11 @@ uint64_t Database::PendingCompactionBytes() const {
 
 void Database::OnTablesChanged(rocksdb::ColumnFamilyHandle* family) {
   if (const auto& compactor = compactors_[family->GetID()]) compactor->Wake();
+  if (family == handle(Family::kIndexes)) {
+    uint64_t bytes = 0;
+    db_->GetIntProperty(family, rocksdb::DB::Properties::kEstimateTableReadersMem, &bytes);
+    key_filters_->SetRoom(bytes < most_filter_bytes_);
+  }
   if (engine::CountTables(*db_, family, 0) >= engine::kManyTables) scheduler_->HurryUpkeep();
 }
 

@@ -35,7 +35,8 @@
 
 namespace underway::engine {
 class Compactor;
-}
+class KeyFilters;
+}  // namespace underway::engine
 
 namespace underway::store {
 
@@ -126,6 +127,7 @@ class Database {
   void Recheck(const std::filesystem::path& table);
   void Recheck(Family family);
 
+  engine::KeyFilters& key_filters() const { return *key_filters_; }
   Gaps& gaps() const { return *gaps_; }
   GroupHeads& group_heads() const { return *group_heads_; }
 
@@ -162,6 +164,8 @@ class Database {
   const std::filesystem::path directory_;
   const uint64_t flush_bytes_;
   const std::function<void(const Error&)> on_fault_;
+  const std::shared_ptr<engine::KeyFilters> key_filters_;
+  const uint64_t most_filter_bytes_;
   engine::Postponer postponer_{flush_bytes_};
   engine::PrefixRemover remover_;
   engine::TombstoneSweeper sweeper_;

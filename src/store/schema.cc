@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/key_filters.h"
 #include "store/database.h"
 #include "store/rocks.h"
 
@@ -73,6 +74,10 @@ CollectionSchema::CollectionSchema(std::shared_ptr<const catalog::Collection> de
     for (const Target& target : copy.targets) {
       BoundTarget& bound = targets.emplace_back(Bind(target, *definition, database, earlier));
       bound.live = live;
+      const catalog::Index* index = definition->FindIndex(target.index);
+      if (target.kind == TargetKind::kIndex && index != nullptr && index->spec.unique) {
+        database.key_filters().Want(target.prefix.id);
+      }
       for (const auto& [prefix, bits] : added) {
         if (prefix == target.prefix) bound.multikey |= bits;
       }

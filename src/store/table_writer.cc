@@ -41,6 +41,7 @@ TableWriter::TableWriter(Store& store, Prefix target, Holds holds)
   static std::atomic<uint64_t> next_number = 0;
   state_->database = store.database();
   state_->contents = ContentsOf(target, holds);
+  state_->contents.key_filters = state_->database->key_filters().Wants(target.id);
   state_->path = state_->database->files().Path(fmt::format("table-{}.tmp", next_number++));
   if (HoldsDocuments(target.family)) {
     state_->columns.emplace(state_->database->columns(),

@@ -7,6 +7,7 @@
 #include "base/set_version.h"
 #include "bson/builder.h"
 #include "bson/key.h"
+#include "store/unique_keys.h"
 #include "write/piece_writer.h"
 
 namespace underway::write {
@@ -160,6 +161,7 @@ bool Draft::Taken(const Claim& claim, const Edit& edit, const Incoming& incoming
   std::string slot = ClaimSlot(claim.rule->index->id, claim.key);
   if (const auto own = claims_.find(slot); own != claims_.end() && holds(own->second)) return true;
   if (const Latest last = Lookup(std::move(slot)); last.batch && holds(last.value)) return true;
+  if (!store::MayHoldKey(collection_->snapshot(), *index, claim.key)) return false;
   store::Record holder;
   for (auto cursor = collection_->ScanIndex(*index, store::KeyRange::Within(claim.key));
        cursor.Valid(); cursor.Next()) {

@@ -1,0 +1,108 @@
+#include "engine/key_filters.h"
+
+#include <optional>
+
+#include "base/coding.h"
+
+namespace underway::engine {
+namespace {
+
+constexpr std::string_view kProperty = "underway.keys.";
+constexpr size_t kPrefixBytes = 4;
+constexpr size_t kKeysPerFilter = 16 << 10;  // It is built within the processor's cache.
+constexpr size_t kMostNameBytes = 512;       // No filter begins at a longer key.
+
+}  // namespace
+
+bool MayHoldKey(const rocksdb::TableProperties& table, std::string_view prefix,
+                std::string_view index_key) {
+  thread_local std::string name;
+  name.assign(kProperty).append(prefix).append(index_key);
+  const rocksdb::UserCollectedProperties& all = table.user_collected_properties;
+  const auto next = all.upper_bound(name);
+  if (next == all.begin()) return true;
+  const auto& [first, filter] = *std::prev(next);
+  if (!first.starts_with(std::string_view(name).substr(0, kProperty.size() + prefix.size()))) {
+    return true;
+  }
+  return !filter.empty() && BloomFilter::MayHold(filter, index_key);
+}
+
+KeyFilterBuilder::KeyFilterBuilder(std::string_view prefix)
+    : base_(std::string(kProperty).append(prefix)) {}
+
+// No index key begins another, so they ascend as the entries do. One that repeats across the end of
+// a filter is in the next too, and that one is asked.
+void KeyFilterBuilder::Add(std::string_view key, std::string_view value) {
+  key = key.substr(0, key.size() - Reader(value).Varint());
+  if (filter_.keys() >= kKeysPerFilter && key.size() <= kMostNameBytes) {
+    EndFilter();
+    name_.assign(base_).append(key);
+  }
+  filter_.Add(key);
+}
+
+void KeyFilterBuilder::EndFilter() {
+  const std::string& filter = finished_[name_] = filter_.keys() != 0 ? filter_.Finish() : "";
+  finished_bytes_ += filter.size();
+}
+
+rocksdb::UserCollectedProperties KeyFilterBuilder::Finish() && {
+  EndFilter();
+  return std::move(finished_);
+}
+
+class KeyFilters::Collector final : public rocksdb::TablePropertiesCollector {
+ public:
+  explicit Collector(const KeyFilters& filters) : filters_(filters) {}
+  const char* Name() const override { return filters_.Name(); }
+
+  rocksdb::Status AddUserKey(const rocksdb::Slice& slice, const rocksdb::Slice& value,
+                             rocksdb::EntryType type, rocksdb::SequenceNumber /*sequence*/,
+                             uint64_t /*file_size*/) override {
+    const std::string_view key = slice.ToStringView();
+    if (const uint32_t prefix = LoadBigEndian32(key.data()); prefix != prefix_) {
+      EndPrefix();
+      prefix_ = prefix;
+      if (filters_.Wants(prefix)) builder_.emplace(key.substr(0, kPrefixBytes));
+    }
+    if (builder_ && type == rocksdb::kEntryPut && key[kPrefixBytes] == filters_.section_) {
+      builder_->Add(key.substr(kPrefixBytes + 1), value.ToStringView());
+    }
+    return {};
+  }
+
+  rocksdb::Status Finish(rocksdb::UserCollectedProperties* properties) override {
+    EndPrefix();
+    properties->insert(finished_.begin(), finished_.end());  // RocksDB may ask twice.
+    return {};
+  }
+  rocksdb::UserCollectedProperties GetReadableProperties() const override { return {}; }
+
+ private:
+  void EndPrefix() {
+    if (builder_) finished_.merge(std::move(*builder_).Finish());
+    builder_.reset();
+  }
+
+  const KeyFilters& filters_;
+  uint32_t prefix_ = 0;
+  std::optional<KeyFilterBuilder> builder_;
+  rocksdb::UserCollectedProperties finished_;
+};
+
+void KeyFilters::Want(uint32_t prefix) {
+  const std::lock_guard lock(mutex_);
+  wanted_.insert(prefix);
+}
+
+bool KeyFilters::Wants(uint32_t prefix) const {
+  const std::lock_guard lock(mutex_);
+  return has_room_ && wanted_.contains(prefix);
+}
+
+rocksdb::TablePropertiesCollector* KeyFilters::CreateTablePropertiesCollector(Context /*context*/) {
+  return new Collector(*this);
+}
+
+}  // namespace underway::engine
