@@ -35,6 +35,11 @@ size_t PlainResult(ssize_t result) {
   Fail(Code::kSocketException, "the connection failed: {}", Describe(errno));
 }
 
+// Clearing takes long even when there are none.
+void ClearErrors() {
+  if (ERR_peek_error() != 0) ERR_clear_error();
+}
+
 [[noreturn]] void TimedOut() {
   Fail(Code::kNetworkTimeout, "the other end did not answer in time");
 }
@@ -182,10 +187,19 @@ size_t Socket::TlsResult(int result) {
 size_t Socket::ReadSome(std::span<char> into) {
   if (session_ == nullptr) {
     wants_write_ = false;
-    return PlainResult(recv(fd_, into.data(), into.size(), 0));
+    const size_t size = PlainResult(recv(fd_, into.data(), into.size(), 0));
+    emptied_ = size < into.size();
+    return size;
   }
-  ERR_clear_error();
-  return TlsResult(SSL_read(session_, into.data(), std::min<size_t>(into.size(), INT_MAX)));
+  ClearErrors();
+  const bool had_bytes = HasBuffered();
+  const uint64_t before = BIO_number_read(SSL_get_rbio(session_));
+  const size_t size =
+      TlsResult(SSL_read(session_, into.data(), std::min<size_t>(into.size(), INT_MAX)));
+  // With an empty buffer, OpenSSL asks for more than the longest record.
+  const uint64_t received = BIO_number_read(SSL_get_rbio(session_)) - before;
+  emptied_ = !had_bytes && received > size && received < SSL3_RT_MAX_PLAIN_LENGTH && !HasBuffered();
+  return size;
 }
 
 size_t Socket::WriteSome(std::string_view bytes) {
@@ -193,7 +207,7 @@ size_t Socket::WriteSome(std::string_view bytes) {
     wants_write_ = true;
     return PlainResult(send(fd_, bytes.data(), bytes.size(), MSG_NOSIGNAL));
   }
-  ERR_clear_error();
+  ClearErrors();
   return TlsResult(SSL_write(session_, bytes.data(), std::min<size_t>(bytes.size(), INT_MAX)));
 }
 

@@ -45,6 +45,8 @@ class Socket {
   // the stream. After a 0, WriteSome must be offered the same bytes again, at any address.
   size_t ReadSome(std::span<char> into);
   size_t WriteSome(std::string_view bytes);
+  // Whether the last ReadSome is known to have taken all that had come.
+  bool emptied() const { return emptied_; }
   // Whether ReadSome has bytes that polling the descriptor would not show.
   bool HasBuffered() const;
 
@@ -67,6 +69,7 @@ class Socket {
   int fd_;
   ssl_st* session_ = nullptr;
   bool wants_write_ = false;  // What the last call that moved nothing waits for.
+  bool emptied_ = false;
 };
 
 }  // namespace underway::tls
