@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "base/prefetch.h"
 #include "command/admission.h"
 #include "command/audit.h"
 #include "command/client.h"
@@ -317,6 +318,8 @@ void Call::EndWait() {
 
 void Call::Resume(uint64_t wait, const Step& step) {
   if (wait != wait_) return;
+  Prefetch(&client_, sizeof client_);
+  Prefetch(&client_.connection(), sizeof(wire::Connection));
   EndWait();
   Run(step);
 }

@@ -48,7 +48,7 @@ std::optional<Error> Client::Screen(const wire::Header& header) {
 }
 
 void Client::OnRequest(const wire::Header& header, std::string_view message) {
-  ++link_->requests;
+  if (driver.asynchronous) ++link_->requests;
   wire::Header answered = header;
   // Each reply of a stream answers the one before it.
   if (streaming_) answered.request_id = static_cast<int32_t>(replies_);
@@ -57,7 +57,7 @@ void Client::OnRequest(const wire::Header& header, std::string_view message) {
 }
 
 void Client::OnDropped(std::string_view bytes) {
-  if (!dropped_) dropped_.emplace(kTransactionFields);
+  if (!dropped_) dropped_ = std::make_unique<wire::Skimmer>(kTransactionFields);
   dropped_->Feed(bytes);
 }
 
@@ -103,7 +103,7 @@ void Client::StampReply() {
 
 void Client::Finish(const Call& call, std::string message, bool streaming) {
   if (!message.empty()) StampReply();
-  link_->answered = link_->requests.load();
+  if (driver.asynchronous) link_->answered = link_->requests.load();
   NoteCommand(call.request().command);
   streaming_ = streaming;
   if (!streaming) streamed_counter.reset();

@@ -74,7 +74,7 @@ class Client : public wire::Handler {
   // It may be a dump tool: by its handshake, or since it has read collections' definitions.
   std::atomic<bool> dumps = false;
   Driver driver;
-  std::optional<Login> login;
+  std::unique_ptr<Login> login;
   // In a stream of `hello` replies, the topology's counter in the last one.
   std::optional<int64_t> streamed_counter;
 
@@ -89,9 +89,9 @@ class Client : public wire::Handler {
   uint32_t replies_ = 0;
   bool streaming_ = false;
   bool greeted_ = false;
-  bool in_use_ = false;                   // It has sent more than a handshake and a login.
-  bool alone_ = false;                    // Whether the calls in flight are one that runs alone.
-  std::optional<wire::Skimmer> dropped_;  // Of the message that is being refused.
+  bool in_use_ = false;                     // It has sent more than a handshake and a login.
+  bool alone_ = false;                      // Whether the calls in flight are one that runs alone.
+  std::unique_ptr<wire::Skimmer> dropped_;  // Of the message that is being refused.
   std::shared_ptr<const auth::User> user_;
   std::string user_id_;
   bson::Document user_record_;

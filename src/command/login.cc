@@ -31,7 +31,7 @@ void Challenge(Call& call, bool confirmed) {
                                                            auth::User::Id(login.database, name));
     return login.user ? login.user->credential : decoy;
   });
-  call.client().login = std::move(login);
+  call.client().login = std::make_unique<Client::Login>(std::move(login));
   Answer(call, challenge, false);
 }
 
@@ -83,7 +83,7 @@ std::string CheckProof(Call& call, Client::Login& login) {
 
 void SaslContinue(Call& call) {
   Client& client = call.client();
-  std::optional<Client::Login> login = std::exchange(client.login, std::nullopt);
+  std::unique_ptr<Client::Login> login = std::move(client.login);
   if (!login || login->database != call.request().database) {
     Fail(Code::kProtocolError, "no SASL conversation is in progress");
   }

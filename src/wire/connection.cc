@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "base/coding.h"
 #include "base/pages.h"
+#include "base/prefetch.h"
 #include "bson/builder.h"
 #include "tls/peer_account.h"
 #include "wire/arrival.h"
@@ -31,6 +32,7 @@ constexpr size_t kSliceBytes = 256 << 10;
 constexpr size_t kDroppedBytesPerMicrosecond = 64;
 constexpr auto kDropBurst = std::chrono::seconds(8);
 constexpr auto kPostponement = std::chrono::milliseconds(100);
+constexpr size_t kUsualHandlerBytes = 384;
 // A slow client that moves this much starts its time anew.
 constexpr size_t kProgressBytes = 256 << 10;
 
@@ -111,6 +113,8 @@ std::string Connection::TakeBuffer() {
 }
 
 void Connection::OnEvents(uint32_t epoll_events) {
+  Prefetch(this, sizeof *this);
+  Prefetch(handler_.get(), kUsualHandlerBytes);
   if (closed_) return;
   // TLS may have to write in order to read, so any edge is a reason to try.
   readable_ = true;
@@ -263,8 +267,8 @@ bool Connection::Receive() {
   moved_ += size;
   Add(traffic_.bytes_in, size);
   if (end_ >= read_bytes_) read_bytes_ = std::min(std::bit_ceil(end_ + 1), kOwnBufferBytes);
-  // A short plain read has emptied the socket, which saves the read that would say so.
-  if (size == 0 || (size < room && !shared_.tls && !hung_up_)) readable_ = false;
+  // That saves the read which would find nothing.
+  if (size == 0 || (socket_->emptied() && !hung_up_)) readable_ = false;
   return size != 0;
 }
 

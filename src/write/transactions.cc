@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/metrics.h"
+#include "runtime/event_loop.h"
 #include "write/resumable.h"
 #include "write/sessions.h"
 #include "write/transaction.h"
@@ -83,6 +84,7 @@ struct Transactions::Task final : Resumable {
 
   Transactions& owner;
   const Work work;
+  runtime::EventLoop* const loop = runtime::EventLoop::Current();  // Which will send its reply.
   const std::function<void(Outcome)> done;
 
   SessionPtr session;  // Null for a commit that was sent again.
@@ -99,7 +101,10 @@ class Transactions::Guard {
   ~Guard() {
     const bool expire = !owner_.sessions_.empty() && !std::exchange(owner_.expiring_, true);
     lock_.unlock();
-    for (const TaskPtr& task : woken_) owner_.services_.quick.Post([task] { task->Resume(); });
+    for (const TaskPtr& task : woken_) {
+      const auto resume = [task] { task->Resume(); };
+      task->loop != nullptr ? task->loop->Post(resume) : owner_.services_.quick.Post(resume);
+    }
     for (const auto& grant : granted_) grant();
     if (expire) owner_.ExpireLater();
   }
