@@ -133,8 +133,7 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
                        .now_millis = now_millis ? *now_millis : NowMillis(call),
                        .client = call.client_id(),
                        .caller = CallerOf(call),
-                       .may_refuse = call.acknowledged(),
-                       .waiter = std::as_bytes(std::span(&call, 1))};
+                       .may_refuse = call.acknowledged()};
   write.may_run_as_job =
       std::ranges::any_of(write.statements, &write::Statement::multi) && AsksForJob(request);
   if (write.may_run_as_job && call.acknowledged()) {

@@ -6,7 +6,6 @@
 
 #include "base/coding.h"
 #include "base/metrics.h"
-#include "base/prefetch.h"
 #include "runtime/event_loop.h"
 #include "write/statement_record.h"
 
@@ -197,7 +196,7 @@ void Execution::Finish(std::optional<Error> error) {
     cut_by_ = std::move(error);
     return Confirm();
   }
-  services_.ended.Add();
+  ++services_.ended;
   services_.statement_turns.End(turn_);
   if (listed_ != 0) services_.statement_turns.Unlist(listed_);
   if (!TryHold()) return done_({});
@@ -396,11 +395,6 @@ void Execution::ConfirmTogether(std::vector<std::shared_ptr<Execution>> members)
   }
   replica::Replica& replica = last.services_.replica;
   auto done = [&replica, members = std::move(members)](const std::optional<Error>& error) {
-    for (const auto& member : members) Prefetch(member.get(), sizeof *member);
-    for (const auto& member : members) {
-      Prefetch(member->outcome_.results.data(), sizeof(StatementResult));
-      Prefetch(member->request_.waiter.data(), member->request_.waiter.size());
-    }
     for (const auto& member : members) {
       const bool may_have_passed = error && member->outcome_.position <= replica.applied();
       may_have_passed ? member->Confirm() : member->Finish(error);

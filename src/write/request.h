@@ -5,7 +5,6 @@
 #include <functional>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -83,8 +82,6 @@ struct Request {
   std::function<std::optional<Error>()> refusal_once_listed;
   // If set, no statement takes effect once the collection has another definition.
   std::shared_ptr<const catalog::Collection> only_under;
-  // The memory that its reply needs, which goes cold during the wait. It is only prefetched.
-  std::span<const std::byte> waiter;
 };
 
 struct StatementResult {

@@ -10,7 +10,6 @@
 #include "write/options.h"
 #include "write/pacer.h"
 #include "write/pinner.h"
-#include "write/rough_count.h"
 #include "write/sequencer.h"
 #include "write/statement_jobs.h"
 #include "write/statement_turns.h"
@@ -49,8 +48,8 @@ struct Services {
   SmallRequests small_requests;
   // Requests begun and ended. Whatever slows a write, be it the cores, the log's disk, a link,
   // compaction or a majority's apply, keeps more of them between the two.
-  RoughCount begun;
-  RoughCount ended;
+  std::atomic<uint64_t> begun = 0;
+  std::atomic<uint64_t> ended = 0;
   Backlog backlog{1024, std::chrono::milliseconds(250)};
   std::binary_semaphore large_selection{1};
   runtime::FairQueue turns;           // Of requests, in any of the pools.

@@ -99,13 +99,13 @@ void Writer::Stop() {
 }
 
 Running Writer::Write(Request request, Operation& operation, std::function<void(Outcome)> done) {
-  const uint64_t ended = services_->ended.value();
-  const uint64_t open = std::max(services_->begun.value(), ended) - ended;
-  if (!services_->backlog.Admits(request.client, open, ended) && request.may_refuse) {
+  const uint64_t ended = services_->ended;
+  if (!services_->backlog.Admits(request.client, services_->begun - ended, ended) &&
+      request.may_refuse) {
     done({.overloaded = true});
     return {};
   }
-  services_->begun.Add();
+  ++services_->begun;
   CorrectClock(services_->replica);
   if (operation.is_inline()) operation.AvoidDisk();
   const auto execution =
