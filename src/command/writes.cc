@@ -108,7 +108,7 @@ Results TakeResults(Call& call, write::Outcome&& outcome) {
 }
 
 // A date from a slow clock would make a TTL index delete a new document.
-int64_t NowMillis(const Call& call) { return call.member().replica().clock().NowMillis(); }
+int64_t NowMillis(const Call& call) { return call.member().writer().NowMillis(); }
 
 // Runs `describe(call, results, committed)`, which may wait only if they have committed.
 template <class Describe>

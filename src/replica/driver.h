@@ -123,14 +123,15 @@ class Driver {
   Term proposing_term_ = 0;
   WantedMembers wanted_members_;  // By the newest request.
 
-  std::atomic<uint64_t> nonce_;
+  // Every request reads these, so they share no cache line with what every write changes.
+  alignas(64) std::atomic<uint64_t> nonce_;
   std::atomic<Term> writable_term_;
   std::atomic<int> set_version_ = 0;
   std::atomic<bool> can_read_ = false;
   std::atomic<uint64_t> time_base_ = 0;
   std::atomic<bool> majority_lags_ = false;
-  std::atomic<int64_t> unapplied_bytes_ = 0;  // Proposed in proposing_term_.
   std::atomic<bool> stopping_ = false;
+  alignas(64) std::atomic<int64_t> unapplied_bytes_ = 0;  // Proposed in proposing_term_.
   std::thread thread_;
 };
 

@@ -54,8 +54,8 @@ class Waits {
   template <class Predicate>
   void FailIf(std::unique_lock<Mutex> lock, const Error& error, Predicate fails);
 
-  std::atomic<Position> applied_;
-  Mutex mutex_;
+  alignas(64) std::atomic<Position> applied_;
+  alignas(64) Mutex mutex_;
   std::deque<Wait> waits_;  // By position. They mostly come in that order.
   Term led_term_ = 0;
   Position led_through_ = 0;

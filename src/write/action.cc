@@ -30,8 +30,8 @@ Action::Action(Verb verb, const Statement& statement, const expr::Variables& var
 
 std::optional<Proposal> Action::Evaluate(bson::View old, const Rules& rules) const {
   filter::MatchDetails details;
-  if (!filter_.Matches(old, update_ && update_->NeedsMatchDetails() ? &details : nullptr))
-    return {};
+  const bool needs_details = update_ && update_->NeedsMatchDetails();
+  if (!filter_.Matches(old, needs_details ? &details : nullptr)) return {};
   return Propose(old, details, rules);
 }
 
@@ -119,8 +119,10 @@ std::optional<StatementResult> RunOn(Draft& draft, const Action& action, std::st
   if (!old) return std::nullopt;
   Operation::Current()->Tick(std::ssize(old->bytes()) / 1024);
   const Rules& rules = *draft.basis().rules;
-  auto proposal =
-      has_matched(*old) ? action.EvaluateMatch(*old, rules) : action.Evaluate(*old, rules);
+  // A filter that is only its _id has no children.
+  const bool only_by_id = action.id_key() == id_key && action.filter().root().children.empty();
+  auto proposal = only_by_id || has_matched(*old) ? action.EvaluateMatch(*old, rules)
+                                                  : action.Evaluate(*old, rules);
   if (!proposal) return std::nullopt;
   return Stage(draft, std::move(*proposal));
 }

@@ -13,9 +13,12 @@ namespace {
 constexpr auto kExpiryInterval = std::chrono::minutes(5);
 constexpr auto kTickInterval = std::chrono::milliseconds(500);
 
-void CorrectClock(const replica::Replica& replica) {
+// Returns the set's time.
+int64_t CorrectClock(const replica::Replica& replica) {
   const auto now = replica::LocalTime::Now();
-  update::CorrectClock(replica.clock().NowMillis(now) - now.wall_ms);
+  const int64_t millis = replica.clock().NowMillis(now);
+  update::CorrectClock(millis - now.wall_ms);
+  return millis;
 }
 
 void Tick(Services& services) {
@@ -106,13 +109,14 @@ Running Writer::Write(Request request, Operation& operation, std::function<void(
     return {};
   }
   ++services_->begun;
-  CorrectClock(services_->replica);
   if (operation.is_inline()) operation.AvoidDisk();
   const auto execution =
       std::make_shared<Execution>(*services_, std::move(request), operation, std::move(done));
   execution->Start();
   return Running(execution);
 }
+
+int64_t Writer::NowMillis() const { return CorrectClock(services_->replica); }
 
 void Writer::NoteSmallRequest(Clock::time_point now) { services_->small_requests.Note(now); }
 

@@ -69,6 +69,8 @@ class Writer {
   StatementJobs& statement_jobs();
   const StatementTurns& statement_turns() const;
   Transactions& transactions();
+  // The set's time, for a Request. Call it before each, since $currentDate then follows it too.
+  int64_t NowMillis() const;
   Pinner& pinner();
 
   // Logs one catalog change. Changes run one at a time, in the order asked.
