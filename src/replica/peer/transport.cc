@@ -34,6 +34,11 @@ bool Refused(const std::exception& error) {
   return MerelyDown(error) && static_cast<const Error&>(error).code() != Code::kNetworkTimeout;
 }
 
+// Inlined, it makes GCC 12 warn of a short string that is too long.
+[[gnu::noinline]] raft::Payload Take(std::string& buffer) {
+  return raft::Payload(std::exchange(buffer, {}));
+}
+
 }  // namespace
 
 Transport::Transport(const Handshake& handshake, TaskThreads& threads, Listener listener)
@@ -243,7 +248,7 @@ void Transport::Deliver(Link& link) {
     // The buffer was sized for one large message, and becomes that message.
     if (link.offset < link.buffer.size()) return;
     link.offset = 0;
-    const raft::Payload whole(std::exchange(link.buffer, {}));
+    const raft::Payload whole = Take(link.buffer);
     const std::string_view message = whole.bytes().substr(kLengthBytes);
     return Packer::IsPacked(message) ? Hand(peer, message)
                                      : listener_.received(peer, whole.Share(message));
