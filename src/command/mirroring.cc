@@ -12,6 +12,7 @@
 #include "event/document.h"
 #include "index/spec.h"
 #include "member/member.h"
+#include "query/id_read_ahead.h"
 #include "store/snapshot.h"
 #include "write/sessions.h"
 
@@ -40,6 +41,7 @@ class IdRange : public query::Stream {
     }
     if (!cursor_->Valid()) return std::nullopt;
     if (!clustered) return cursor_->document();
+    if (const std::optional<bson::View> read = read_ahead_.Find(*cursor_, op)) return read;
     if (!collection_.Fetch(std::string(cursor_->value()).append(cursor_->key()), record_)) {
       Fail(Code::kDataCorruptionDetected, "the _id index names a missing document");
     }
@@ -60,6 +62,7 @@ class IdRange : public query::Stream {
   const store::CollectionView& collection_;
   store::KeyRange range_;
   std::optional<store::Cursor> cursor_;
+  query::IdReadAhead read_ahead_{collection_, store::Direction::kForward};
   store::Record record_;
 };
 

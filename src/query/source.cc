@@ -12,6 +12,7 @@
 #include "base/memory_account.h"
 #include "bson/key.h"
 #include "index/hint.h"
+#include "query/id_read_ahead.h"
 #include "query/key_scan.h"
 #include "query/union_source.h"
 #include "query/usage.h"
@@ -214,6 +215,13 @@ class ScanSource : public Source {
 
   bson::View Fetch(Operation& op) {
     if (candidate_.table.kind() == Table::Kind::kDocuments) return cursor().document();
+    if (candidate_.table.kind() != Table::Kind::kIndex) {
+      if (const std::optional<bson::View> read = read_ahead_.Find(cursor(), op)) {
+        op.Tick();
+        ++shared_.stats.documents_examined;
+        return *read;
+      }
+    }
     const std::string_view key = candidate_.table.kind() == Table::Kind::kIndex
                                      ? cursor().doc_key()
                                      : bytes_.assign(cursor().value()).append(cursor().key());
@@ -253,6 +261,7 @@ class ScanSource : public Source {
   const bool may_repeat_;
   absl::flat_hash_set<std::string> seen_;
   MemoryCharge seen_bytes_;
+  IdReadAhead read_ahead_{*shared_.collection, candidate_.direction};
 
   store::Record record_;
   std::optional<bson::View> whole_;
