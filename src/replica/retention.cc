@@ -17,7 +17,9 @@ constexpr std::chrono::seconds kFreeingInterval{1};
 constexpr uint64_t kBytesPerDescriptor = 4 << 20;
 // A history no longer than this is quick to replay, with its builds.
 constexpr uint64_t kShortHistoryBytes = 16 << 20;
-// The memtables may always hold this much, so that a member on a full disk still applies drops.
+// Enough to compact in pieces.
+constexpr uint64_t kSweepBytes = 512 << 20;
+// The memtables may hold this much even on a full disk, so that deletes and drops are applied.
 constexpr uint64_t kLeastFlushableBytes = 1 << 20;
 // Without room for old log it keeps only this, and as much again for members that need it.
 constexpr uint64_t kTightRetentionBytes = 16 << 20;
@@ -81,7 +83,9 @@ void Retention::FreeDeleted() {
     return resources_.threads.Sleep({}) ? ledger_.Room(Claim::kCompactions) : 0;
   };
   while (tight_ && resources_.threads.Sleep({}) && resources_.machine.FreeDeleted(room)) {
+    sweeping_ = true;
   }
+  sweeping_ = false;
   resources_.threads.Sleep(kFreeingInterval);
 }
 
@@ -139,9 +143,17 @@ void Retention::MeasureSpace(const raft::Status& status) {
   InBackground("free-deleted", freeing_, [this] { FreeDeleted(); });
 }
 
+// A member that is short of space on its own must not spend the room in which it could free some.
+uint64_t Retention::RoomForEntries() const {
+  const uint64_t unflushed = ledger_.need(Claim::kFlushes);
+  const uint64_t tables = std::max(ledger_.need(Claim::kCompactions), unflushed) - unflushed;
+  const uint64_t kept = std::min(tables / 2, kSweepBytes);
+  return std::max(ledger_.Room(Claim::kFlushes), kept) - kept;
+}
+
 // Half, since the log and compactions write too until the next measurement.
 uint64_t Retention::FlushableBytes() const {
-  return std::max(ledger_.Room(Claim::kFlushes) / 2, kLeastFlushableBytes);
+  return std::max(RoomForEntries() / 2, sweeping_ ? 0 : kLeastFlushableBytes);
 }
 
 uint64_t Retention::KeptBytes() const {
@@ -178,7 +190,7 @@ void Retention::Trim(const raft::Status& status, Position needed) {
   // Entries that are not committed do not count: committing them may take more entries. Nor does
   // the log that it began with: applying that log frees it.
   takes_entries_ = unapplied <= log->BytesAfter(status.commit) + least_unapplied_ +
-                                    std::max(keep, ledger_.Room(Claim::kLog));
+                                    std::max(keep, RoomForEntries());
   const uint64_t margin = kBacklogMarginBytes + (backlogged_ ? kResumeBytes : 0);
   backlogged_ =
       unflushed + margin > LimitBytes(held_bytes) &&

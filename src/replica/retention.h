@@ -53,6 +53,7 @@ class Retention {
   void Guard(const std::function<void()>& work);
   void InBackground(const char* name, std::atomic<bool>& running, std::function<void()> work);
   void FreeDeleted();
+  uint64_t RoomForEntries() const;
   uint64_t FlushableBytes() const;
   uint64_t KeptBytes() const;
   void MeasureSpace(const raft::Status& status);
@@ -65,6 +66,7 @@ class Retention {
   Checkpoints& checkpoints_;
   StatusTracker& tracker_;
   runtime::DiskLedger& ledger_ = resources_.machine.ledger();
+  std::atomic<bool> sweeping_ = false;  // FreeDeleted is finding work.
   std::atomic<uint64_t> flushable_bytes_ = FlushableBytes();
   Inflow inflow_;
   Position measured_at_ = kMaxPosition;
