@@ -1,4 +1,4 @@
-# KB435: a migration's switch restarts a build that waits for disk space (open)
+# KB435: a migration's switch restarts a build that waits for disk space
 
 **Found by** an independent, model-run check of builds and migrations.
 
@@ -10,6 +10,7 @@ began again from 65%. No answer was wrong.
 **Tried.** Holding the migration behind any build that has begun. With 40 MB of documents and 245 MiB free, each job then waited for the other through the
 30 s watched, since only the switch frees the old copy. Without the change, the build ended. A standstill is worse, so it was undone.
 
-**Fix.** None. A hold with a time limit is untried, and would cover only short dips.
+**Fix.** A migration is held behind any build that has begun. Only once jobs have had no room for two minutes does it go on, since its switch may then be the
+only thing that frees any. The build, which costs a few percent of a migration, starts again in that case.
 
-**Test.** `test_a_build_that_waits_for_space_holds_up_a_migration` is expected to fail.
+**Test.** `test_a_build_that_waits_for_space_holds_up_a_migration`.

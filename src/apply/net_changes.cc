@@ -2,6 +2,7 @@
 
 #include "bson/key.h"
 #include "effect/patch.h"
+#include "store/deferred.h"
 
 namespace underway::apply {
 
@@ -52,9 +53,37 @@ store::Totals NetChanges::AddWrite(const store::CollectionView& collection, effe
   const auto [slot, fresh] = document_slots_.try_emplace({&collection, id_key}, documents_.size());
   if (fresh) documents_.push_back(ChangeOf(collection, id_key, write));
   store::DocumentChange& change = documents_[slot->second];
-  if (!write.patch.empty()) write.document = Patched(change, fresh, write.patch);
+  if (!write.patch.empty()) {
+    const bool deferred = collection.layout().Defers(id_key);
+    if (deferred && DeferPatch(change, fresh, write.patch)) {
+      return {0, static_cast<int64_t>(effect::PatchedSize(write.patch)) - write.old_bytes};
+    }
+    write.document = Patched(change, fresh && !deferred, write.patch);
+  }
+  change.patches.clear();
   change.document = ChangeOf(collection, id_key, write).document;
   return TotalsOf(write);
+}
+
+// Returns false if the patch applies to a deferred document, which is then in `change`.
+bool NetChanges::DeferPatch(store::DocumentChange& change, bool fresh, std::string_view patch) {
+  if (fresh) {
+    const store::CollectionView& collection = *change.collection;
+    store::Record& stored = unpatched_.emplace_back();
+    store::DeferredChange earlier;
+    if (collection.snapshot().Get(collection.layout().deferral->buffer, change.id_key, stored)) {
+      earlier = store::DeferredChange::Decode(stored.bytes());
+    }
+    if (earlier.kind == store::DeferredChange::kPut) {
+      change.document = bson::View(earlier.document);
+      return false;
+    }
+    change.earlier_patches = earlier.patches;
+  } else if (change.patches.empty()) {
+    return false;
+  }
+  change.patches.push_back(patch);
+  return true;
 }
 
 // `change` holds what the run has made of the document so far, unless it is `fresh`.

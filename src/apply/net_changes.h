@@ -35,6 +35,7 @@ class NetChanges {
 
  private:
   store::Totals AddWrite(const store::CollectionView& collection, effect::Write write);
+  bool DeferPatch(store::DocumentChange& change, bool fresh, std::string_view patch);
   bson::View Patched(store::DocumentChange& change, bool fresh, std::string_view patch);
 
   std::vector<store::DocumentChange> documents_;

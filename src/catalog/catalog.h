@@ -134,6 +134,7 @@ struct Catalog {
   Format default_format;  // Of new collections.
   PersistentMap<std::string, WriteBlock> write_blocks;  // By name.
   std::map<MemberId, uint64_t> verifications;           // How often each member has been verified.
+  std::set<MemberId> aside;  // Who may stop serving, to migrate in place.
   uint64_t next_id = 1;
   // These three follow from the collections.
   Collections retiring;         // Those with retired indexes.

@@ -370,6 +370,10 @@ class Editor {
     job.copiers = change.copiers;
   }
 
+  void operator()(const SetAside& change) {
+    result.changed = std::exchange(catalog_.aside, change.members) != change.members;
+  }
+
   void operator()(const Enforce& change) {
     Job& job = Running(change.job);
     result.changed = change.verdict && std::exchange(job.verdict, change.verdict) != change.verdict;

@@ -62,6 +62,10 @@ struct AssignSlots {
   std::set<MemberId> members;
   std::set<MemberId> copiers;
 };
+// From set version 7 on. See Catalog::aside.
+struct SetAside {
+  std::set<MemberId> members;
+};
 // The leader repeats it to log how far its verdict has got, which release 0.5.0 ignores.
 struct Enforce {
   JobId job = 0;
@@ -154,7 +158,7 @@ using Change =
     std::variant<CreateCollection, DropCollection, DropDatabase, StartBuild, DropIndexes, HideIndex,
                  StartMigration, Vote, LapseVotes, AssignSlots, Enforce, CommitJob, AbortJob,
                  ControlJob, SetDefaultFormat, SetUser, ReplaceIndex, ForgetRetired, SetUniqueness,
-                 SetExpiry, SetOptions, SetView, RenameCollection, SetWriteBlock>;
+                 SetExpiry, SetOptions, SetView, RenameCollection, SetWriteBlock, SetAside>;
 
 // Whether the two would hold the same entries, refuse the same writes and expire the same
 // documents.

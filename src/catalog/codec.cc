@@ -73,6 +73,7 @@ void Fields(Catalog& catalog, auto&& field) {
   field("writeBlocks", catalog.write_blocks);
   field("defaultFormat", catalog.default_format);
   field("verifications", catalog.verifications);
+  field("aside", catalog.aside);
   field("nextId", catalog.next_id);
 }
 
@@ -147,6 +148,8 @@ void Fields(AssignSlots& change, auto&& field) {
   field("members", change.members);
   field("copiers", change.copiers);
 }
+
+void Fields(SetAside& change, auto&& field) { field("members", change.members); }
 
 void Fields(Enforce& change, auto&& field) {
   field("job", change.job);

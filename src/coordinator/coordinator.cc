@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/aside.h"
+
 namespace underway::coordinator {
 namespace {
 
@@ -123,6 +125,7 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
     if (job.running() && round.Tally(job) && job.kind == JobKind::kIndex) round.DecideBuild(job);
   }
   if (round.out.changes.empty()) round.out.changes = migrations_.Decide(view, reports, now_ms);
+  if (auto aside = DecideAside(view, reports)) round.out.changes.emplace_back(std::move(*aside));
   round.ForgetRetired();
   round.out.ratings = ratings_.Rate(view, reports, now_ms);
   return std::move(round.out);

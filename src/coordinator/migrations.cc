@@ -182,7 +182,7 @@ class Migrations::Round {
     const Progress& progress = Of(member, job);
     const bool holds = job.copiers.contains(member);
     // A holder's own copy takes the space by which it judges, so it keeps its turn to the end.
-    if (progress.need == Need::kSwitchTurn || (progress.need == Need::kNothing && !holds)) {
+    if (progress.need >= Need::kSwitchTurn || (progress.need == Need::kNothing && !holds)) {
       return std::nullopt;
     }
     return Stuck(member, job) ? kStuckClaim : progress.percent + (holds ? kHolderLead : 0);

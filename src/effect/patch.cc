@@ -68,6 +68,8 @@ std::string MakePatch(std::string_view old, std::string_view now) {
   return patch + steps;
 }
 
+size_t PatchedSize(std::string_view patch) { return Reader(patch).Varint(); }
+
 std::string ApplyPatch(std::string_view old, std::string_view patch) {
   const auto require = [](bool fits) {
     if (!fits) Fail(Code::kDataCorruptionDetected, "a change in the log does not fit its document");

@@ -10,6 +10,9 @@ namespace underway::effect {
 // Empty unless the document is large and little of it has changed.
 std::string MakePatch(std::string_view old, std::string_view now);
 
+// Of the document that the patch gives.
+size_t PatchedSize(std::string_view patch);
+
 // Throws kDataCorruptionDetected unless it gives what MakePatch was given.
 std::string ApplyPatch(std::string_view old, std::string_view patch);
 

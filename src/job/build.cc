@@ -25,6 +25,7 @@ bool Builder::Advance() {
   Bind();
   try {
     NextRound();
+    if (env_.in_place) FreeInPlace();
   } catch (const DamagedSegment& damage) {
     Redo(damage);
   } catch (const WrongColumns& wrong) {
@@ -32,9 +33,9 @@ bool Builder::Advance() {
     DistrustColumns();
   } catch (const Error& error) {
     // Past the scan, what the store finds damaged is the job's own side buffer or copy.
-    if (error.code() == Code::kDataCorruptionDetected && state_.scan_left.empty()) {
-      Abandon();
-    }
+    if (error.code() != Code::kDataCorruptionDetected) throw;
+    if (env_.in_place) FailInPlace(store_, error.what());
+    if (state_.scan_left.empty()) Abandon();
     throw;
   }
   return !complete_;
@@ -46,6 +47,9 @@ void Builder::Close() {
   if (!complete_) return;
   if (warming_.valid()) warming_.get();
   if (migrating()) DropComparison();
+  if (env_.in_place)
+    store::DurableSnapshot::Remove(store_, work_.collection,
+                                   store::DurableSnapshot::Use::kReleased);
   for (const std::string& name : files_.List()) store_.files().Remove(name);
 }
 
@@ -76,12 +80,26 @@ void Builder::Bind() {
     Fail(Code::kIndexBuildAborted, "the job's indexes were dropped");
   }
   if (!state_.whole_documents) source_.paths = source_.targets.Paths();
+  if (env_.in_place) BindOldTables(collection);
   if (!state_.scan_left.empty() && !scan_cuts_) {
     RangeSet left = state_.scan_left;
     scan_cuts_ = PlanScan(env_, collection, left);
     if (!mark_) state_.scan_left = std::move(left);
     needs_barrier_ = true;
   }
+}
+
+void Builder::BindOldTables(const store::CollectionView& collection) {
+  needs_barrier_ = true;  // What is freed after a checkpoint cannot be made again.
+  if (!old_tables_) old_tables_.emplace(store_, collection, state_.scan_left);
+  if (!scan_cuts_) scan_cuts_ = old_tables_->Cuts();
+  source_.released = [this](const column::Paths& paths) { return old_tables_->Read(paths); };
+}
+
+// The next round needs the room of what this one has used up.
+void Builder::FreeInPlace() {
+  saver_.Wait();
+  old_tables_->KeepOnly(state_.scan_left);
 }
 
 void Builder::NextRound() {
@@ -171,6 +189,11 @@ void Builder::Freeze() {
   if (state_.references)
     referenced_ = store_.Current();  // No ingest comes before the next barrier.
   buffered_at_freeze_ = Buffered();
+  if (TakesSlices()) {
+    state_.slice_end.emplace();
+    needs_barrier_ = true;
+    return Save();
+  }
   const Edit freeze = [&](store::Step& step) {
     ForEachTarget(step, &store::Step::Freeze);
     if (!step.has_leftovers()) exact_at_ = step.before().position();
@@ -202,8 +225,10 @@ void Builder::Merge() {
     store_.Barrier();
   }
   SaveIfOverdue();
+  if (AwaitsNextSlice()) return DrainSlice();
   pass_->Merge(targets_, referenced_ ? &FindCollection(*referenced_, work_.collection) : nullptr,
-               state_.merge_left, state_.runs, state_.witness,
+               state_.merge_left, state_.slice_end.value_or(AllSlots().end), state_.runs,
+               state_.witness,
                unflushed_ ? store::Store::Flush::kSkip : store::Store::Flush::kFirst);
   // A file could not prove this round's ingest.
   if (!state_.witness) needs_barrier_ = true;
@@ -213,6 +238,7 @@ void Builder::Merge() {
   state_.phase = Phase::kDrain;
   state_.runs = {};
   state_.references = false;
+  env_.progress.Set(&Tally::drained, 0);
   referenced_.reset();
   pass_.reset();
   env_.progress.Set(&Tally::merged, env_.progress.Read().tally.entries);
@@ -228,18 +254,20 @@ void Builder::CatchUp() {
 
 // Every frozen record is in a table.
 void Builder::CatchUpOrDrain() {
-  uint64_t records = 0;  // Under a limit the drain keeps up, and counts them exactly.
-  if (env_.throttle.rate() == 0) {
+  uint64_t records =
+      0;  // Under a limit or after slices the drain keeps up, and counts them exactly.
+  if (env_.throttle.rate() == 0 && !state_.slice_end) {
     const uint64_t buffered = Buffered();
     records = buffered_at_freeze_ && buffered >= *buffered_at_freeze_
                   ? buffered - *buffered_at_freeze_
                   : CountSideRecords();
   }
   env_.progress.Set(&Tally::side_records, env_.progress.Read().tally.drained + records);
-  if (records < env_.options.least_catch_up_records || catch_ups_.size() == kMostCatchUps ||
+  if (state_.slice_end || records < env_.options.least_catch_up_records ||
+      catch_ups_.size() == kMostCatchUps ||
       (!catch_ups_.empty() && records > catch_ups_.back() / 2)) {
     // No barrier yet: most drains end within a round, and the one at the end serves both.
-    Record([&](store::Step& step) { ForEachTarget(step, &store::Step::BeginDrain); });
+    Record([&](store::Step& step) { BeginDrain(step); });
     return;
   }
   catch_ups_.push_back(records);
@@ -300,6 +328,7 @@ void Builder::Conclude() {
     comparison_.emplace(env_, work_.collection);
   }
   if (comparison_->Advance()) return;
+  if (env_.in_place) return Finish();
   WarmBeforeSwitch(env_, work_.collection);
   if (!turn_.await()) return;
   Finish([this, before = store_.Current()] {
@@ -357,6 +386,7 @@ void Builder::Finish(const std::function<void()>& before_barrier) {
 
 // The lost run's documents go back to the scan. What is merged stays: it was read whole.
 void Builder::Redo(const DamagedSegment& damage) {
+  if (env_.in_place) FailInPlace(store_, damage.what());
   const Run lost = state_.runs.Lose(damage.id());
   LogWarning("job {} scans {} documents again: {}", work_.job, lost.documents, damage.what());
   ScanAgain(lost.sources, lost.documents);

@@ -28,6 +28,7 @@
 
 #include "job/checkpoint.h"
 #include "job/digest.h"
+#include "job/in_place.h"
 #include "job/merge.h"
 #include "job/plan.h"
 #include "job/saver.h"
@@ -88,6 +89,13 @@ class Builder {
   uint64_t Buffered() const;
   uint64_t CountSideRecords() const;
   void Drain();
+  bool TakesSlices() const;
+  bool AwaitsNextSlice() const;
+  void BeginDrain(store::Step& step) const;
+  void DrainSlice();
+  void NextSlice();
+  void BindOldTables(const store::CollectionView& collection);
+  void FreeInPlace();
   void Conclude();
   void StartAgainIfStale();
   void DropComparison();
@@ -136,6 +144,9 @@ class Builder {
   ScanSource source_;
   std::optional<std::vector<std::string>> scan_cuts_;
   std::optional<MergePass> pass_;
+  std::optional<OldTables> old_tables_;
+  size_t slice_pieces_ = 0;
+  Clock::time_point slice_began_;
   std::optional<Comparison> comparison_;
   std::future<void> warming_;  // From the switch until Close.
 };

@@ -70,9 +70,10 @@ void Builder::Begin() {
   const store::CollectionView& found = FindCollection(*snapshot, work_.collection);
   if (migrating() && !found.layout().next) DropComparison();  // It is of a copy that is lost.
   // A copy's documents decide for all of its targets what is skipped.
-  if (!migrating() || !found.layout().next) mark_ = stages_.First(env_, found, migrating());
+  const bool new_copy = migrating() && !found.layout().next && !env_.in_place;
+  if (!migrating() || new_copy) mark_ = stages_.First(env_, found, migrating());
   // Otherwise the cache may have moved on by the merge, which would then read the disk at random.
-  const bool references = migrating() && !found.layout().next && env_.throttle.rate() == 0 &&
+  const bool references = new_copy && env_.throttle.rate() == 0 &&
                           store::CachedDocuments(found).Count() > found.count() / 2;
   store_.Run([&](store::Step& step) {
     const store::CollectionView& collection = FindCollection(step.before(), work_.collection);
@@ -87,7 +88,7 @@ void Builder::Begin() {
       }
     }
     BeginPass(step, references);
-    if (migrating()) FillIfSmall(step);
+    if (migrating() && !env_.in_place) FillIfSmall(step);
   });
   LogInfo("job {} begins, over {} documents", work_.job, state_.tally.documents);
 }
@@ -139,6 +140,7 @@ std::vector<store::Target> Builder::Unfinished(const store::CollectionView& coll
 }
 
 void Builder::Abandon() {
+  if (env_.in_place) FailInPlace(store_, "it would have to start again");
   const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
   const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
   Work discard{Work::Kind::kDiscard, work_.record, work_.collection};

@@ -42,13 +42,15 @@ void Fields(Is<Tally> auto& t, auto visit) {
 void Fields(Is<Head> auto& h, auto visit) { visit(h.job, h.targets); }
 void Fields(Is<Checkpoint> auto& c, auto visit) {
   visit(c.job, c.targets, c.phase, c.scan_left, c.merge_left, c.drain_left, c.runs, c.tally,
-        c.serial, c.whole_documents, c.references, c.witness, c.unproven);
+        c.serial, c.whole_documents, c.references, c.witness, c.unproven, c.slice_end);
 }
 void Fields(Is<VerdictCheckpoint> auto& c, auto visit) {
   visit(c.index, c.target, c.left, c.checked);
 }
 void Fields(Is<Digest> auto& d, auto visit) { visit(d.count, d.documents, d.keys); }
-void Fields(Is<ComparisonCheckpoint> auto& c, auto visit) { visit(c.targets, c.left, c.digests); }
+void Fields(Is<ComparisonCheckpoint> auto& c, auto visit) {
+  visit(c.targets, c.left, c.digests, c.deferral);
+}
 
 struct Encoder {
   void Put(Number auto number) { PutVarint(out, static_cast<uint64_t>(number)); }
@@ -202,7 +204,9 @@ std::optional<Checkpoint> LatestCheckpoint(const store::Snapshot& snapshot,
   std::optional<Checkpoint> filed = FiledCheckpoint(files);
   // Each change of phase changes the layout too, so a file never carries one.
   const bool ahead = stored && filed && filed->targets == stored->targets &&
-                     filed->phase == stored->phase && filed->serial > stored->serial;
+                     filed->phase == stored->phase && filed->slice_end == stored->slice_end &&
+                     (!stored->slice_end || filed->drain_left == stored->drain_left) &&
+                     filed->serial > stored->serial;
   if (!ahead) return stored;
   if (filed->merge_left == stored->merge_left) return filed;
   // The record's runs may be gone, so going back to it can cost the whole scan.

@@ -39,6 +39,8 @@ struct Checkpoint {
   std::optional<store::Witness> witness;  // Of the merge's latest ingest.
   // From a file of a release that named no witness. Nothing may go on from it before HoldsMerged.
   bool unproven = false;
+  // In a migration by slices, the end of the one at hand, as a key of `merge_left`.
+  std::optional<std::string> slice_end;
 
   // Whether a later generation of the side buffers is being merged into tables.
   bool CatchesUp() const { return phase == Phase::kDrain && !merge_left.empty(); }
@@ -71,6 +73,7 @@ struct ComparisonCheckpoint {
   std::vector<store::Prefix> targets;  // By slot: the old documents, the new, and any new ids.
   RangeSet left;                       // Slots and keys.
   std::vector<Digest> digests;         // By slot, of the rest.
+  store::Prefix deferral;              // The buffer of the one under which it began, if any.
 
   uint64_t compared() const;  // Entries.
 };

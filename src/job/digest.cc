@@ -35,11 +35,17 @@ void AddId(Digest& digest, std::string_view id_key, std::string_view cluster_key
 Comparison::Comparison(const Environment& env, catalog::CollectionId id) : env_(env), id_(id) {
   const std::shared_ptr<const store::Snapshot> current = env.store.Current();
   const store::CollectionView& collection = FindCollection(*current, id);
-  const store::Copy& next = *collection.layout().next;
+  const store::Layout& layout = collection.layout();
   ns_ = collection.definition().ns;
-  state_.targets = {collection.layout().live.documents().prefix, next.documents().prefix};
-  if (next.format.version == 2) state_.targets.push_back(next.targets[1].prefix);
-  if (collection.count() <= kMostSmallDocuments && collection.bytes() <= kMostSmallBytes) {
+  deferral_ = layout.deferral;
+  state_.targets = {layout.live.documents().prefix};
+  if (deferral_) state_.deferral = deferral_->buffer;
+  const bool both = !deferral_ || layout.released();
+  if (both) state_.targets.push_back(layout.next->documents().prefix);
+  if (both && layout.next->format.version == 2)
+    state_.targets.push_back(layout.next->targets[1].prefix);
+  if (!deferral_ && collection.count() <= kMostSmallDocuments &&
+      collection.bytes() <= kMostSmallBytes) {
     ReadAtOnce(*current);
     return;
   }
@@ -50,7 +56,9 @@ Comparison::Comparison(const Environment& env, catalog::CollectionId id) : env_(
     state_.left = RangeSet({SlotRange(0).begin, SlotRange(state_.targets.size()).begin});
     state_.digests.resize(state_.targets.size());
   }
-  env.progress.BeginComparison(collection.count() * state_.targets.size(), state_.compared());
+  const uint64_t entries = deferral_ ? deferral_->documents * (state_.targets.size() - 1)
+                                     : collection.count() * state_.targets.size();
+  if (both) env.progress.BeginComparison(entries, state_.compared());
   if (state_.left.empty()) return;
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
     sources_.emplace_back(*snapshot_, state_.targets[slot],
@@ -75,7 +83,8 @@ bool Comparison::Resume() {
   snapshot_ = store::DurableSnapshot::Open(env_.store, id_);
   std::optional<ComparisonCheckpoint> saved;
   if (snapshot_) saved = DecodeComparison(snapshot_->Note());
-  if (!saved || saved->targets != state_.targets) return false;
+  if (!saved || saved->targets != state_.targets || saved->deferral != state_.deferral)
+    return false;
   state_ = std::move(*saved);
   LogInfo("the comparison of the copies of {} resumes after {} entries", ns_, state_.compared());
   return true;
@@ -113,7 +122,8 @@ bool Comparison::Advance() {
 
 void Comparison::Read(Round& round, Range piece, std::vector<Digest>& digests) const {
   const auto slot = static_cast<uint8_t>(piece.begin[0]);
-  Round::Stride stride(round, &Tally::compared, 1.0 / static_cast<double>(digests.size()));
+  Round::Stride stride(round, &Tally::compared,
+                       digests.size() == 1 ? 0 : 1.0 / static_cast<double>(digests.size()));
   Digest digest;
   for (store::DocumentScan scan(sources_[slot], sort::EntryRange(piece)); scan.Valid();
        scan.Next()) {
@@ -132,7 +142,16 @@ void Comparison::Read(Round& round, Range piece, std::vector<Digest>& digests) c
 }
 
 void Comparison::Judge() const {
-  const Digest& old = state_.digests[kOldSlot];
+  Digest old = state_.digests[kOldSlot];
+  if (deferral_) {
+    const auto documents = static_cast<uint64_t>(deferral_->documents);
+    if (!deferral_->released) {
+      if (old.count == documents) return;
+      Fail(Code::kInternalError, "the tables of {} hold {} documents, and not {}", ns_, old.count,
+           documents);
+    }
+    old = {documents, deferral_->checksums};
+  }
   const Digest& copy = state_.digests[kNewSlot];
   const Digest& ids = state_.digests.back();
   if (old.count != copy.count || old.documents != copy.documents || ids.count != copy.count ||

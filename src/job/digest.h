@@ -3,6 +3,9 @@
 //
 // The copies are in different orders, so no part of one can be compared with a part of the other,
 // and sums from two snapshots do not add up. So the snapshot is durable, with the sums beside it.
+//
+// In place both copies stand still, so it runs twice: over the old copy before that is released,
+// and over the new one before the switch.
 #pragma once
 
 #include <deque>
@@ -25,6 +28,7 @@ class Comparison {
   // One round and its checkpoint. False once it has ended, and then it throws
   // kDataCorruptionDetected unless both copies hold the same documents.
   bool Advance();
+  uint64_t old_checksums() const { return state_.digests.front().documents; }
 
  private:
   void ReadAtOnce(const store::Snapshot& snapshot);
@@ -36,6 +40,7 @@ class Comparison {
   const Environment& env_;
   const catalog::CollectionId id_;
   std::string ns_;
+  std::optional<store::Deferral> deferral_;
   std::unique_ptr<store::DurableSnapshot> snapshot_;  // Null for a small collection.
   ComparisonCheckpoint state_;
   std::deque<store::DocumentSource> sources_;  // By slot.

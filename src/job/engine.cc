@@ -15,6 +15,7 @@
 #include "job/listing.h"
 #include "job/offenders.h"
 #include "job/runner.h"
+#include "job/step_aside.h"
 #include "replica/replica.h"
 #include "write/writer.h"
 
@@ -65,12 +66,14 @@ class Engine::Parts {
         replica_(replica),
         writer_(writer),
         self_(replica.status().self),
+        aside_(store, options.is_copied),
         runner_(store, options,
                 {.turns =
                      [this](const catalog::Catalog& catalog, const catalog::Collection& c) {
                        return coordinator::TurnsOf(catalog, c, self_);
                      },
                  .copying = [this] { return copying_.load(); },
+                 .standing = [this] { return aside_.standing(); },
                  .on_change =
                      [this] {
                        EndWaits();
@@ -98,6 +101,7 @@ class Engine::Parts {
   void Start() {
     const std::lock_guard lifecycle(lifecycle_);
     if (driver_.joinable()) return;
+    FollowStanding(replica_.status());
     runner_.Start();
     inbox_->Post([&] { inbox_->running = true; });
     driver_ = std::thread([this] { Drive(); });
@@ -289,6 +293,12 @@ class Engine::Parts {
     }
   }
 
+  void FollowStanding(const replica::Status& status) {
+    if (!aside_.Update(status, replica_.set_version(), runner_.WantsAside())) return;
+    replica_.StepAside(aside_.standing().aside ? "it migrates a collection in place" : "");
+    runner_.Wake();
+  }
+
   void Turn(bool may_decide) {
     // In this order: a leader's snapshot must hold its term's first entry.
     const Term term = replica_.WritableTerm();
@@ -298,6 +308,9 @@ class Engine::Parts {
     const bool copying = status.state == replica::State::kCopying ||
                          (copying_ && status.state == replica::State::kRecovering);
     if (copying_.exchange(copying) != copying) runner_.Wake();
+    FollowStanding(status);
+    const bool wants_aside =
+        runner_.WantsAside();  // Before the snapshot, which shows what came of it.
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     coordinator::View view{.catalog = snapshot->catalog(), .self = self_, .leading = leading};
     for (const replica::MemberStatus& member : status.members) {
@@ -307,6 +320,8 @@ class Engine::Parts {
           member.state == replica::State::kPrimary || member.state == replica::State::kSecondary;
       if (member.reachable && verified) view.reachable.insert(member.id);
     }
+    view.wants_aside = wants_aside;
+    view.defers_writes = DefersWrites(*snapshot);
     AddProgress(*snapshot, view);
 
     std::vector<catalog::JobId> verdicts;
@@ -420,6 +435,7 @@ class Engine::Parts {
   std::vector<Wait> waits_;
   OpenBuilds open_builds_;
   std::atomic<bool> copying_ = false;
+  StepAside aside_;
   Runner runner_;
   std::mutex lifecycle_;
   std::thread driver_;

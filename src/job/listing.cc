@@ -29,7 +29,8 @@ std::map<catalog::JobId, catalog::Job> KnownJobs(const store::Snapshot& snapshot
       if (collection.CompleteIndex(index.id) || snapshot.catalog().FindJob(index.job)) continue;
       recall(index.job).index_names.push_back(index.spec.name);
     }
-    if (collection.format() != definition.format && !jobs.contains(definition.migration)) {
+    if ((collection.format() != definition.format || collection.layout().deferral) &&
+        !jobs.contains(definition.migration)) {
       catalog::Job& job = recall(definition.migration);
       job.kind = catalog::JobKind::kMigration;
       job.from = collection.format();

@@ -16,7 +16,6 @@ constexpr uint64_t kWriterBlocks = 3;  // And its copies of the largest entry, i
 constexpr uint64_t kMostWorkerBytes = 64 << 20;
 constexpr uint64_t kMostTableBytes = 256 << 20;
 constexpr uint64_t kLeastKeysPerTable = 1024;  // The first and the last stay in memory.
-constexpr uint64_t kLeastPieceBytes = 512 << 10;
 constexpr uint64_t kLeastPiecesPerThread = 3;
 constexpr uint64_t kPiecesPerThread = 6;
 // A migration needs more, to free its runs in small steps. But each wastes a block of every run.
@@ -48,7 +47,8 @@ uint64_t FileBytes(std::span<const Run> runs) {
   return bytes;
 }
 
-size_t PieceCount(std::span<const Run> runs, size_t threads, bool migration) {
+size_t PieceCount(const Environment& env, std::span<const Run> runs, bool migration) {
+  const size_t threads = env.Threads();
   const uint64_t bytes = RawBytes(runs);
   const uint64_t blocks = migration ? kMigrationBlocksPerRunAndPiece : kBlocksPerRunAndPiece;
   const uint64_t cheap = bytes / (BlockBytes(runs) * blocks + 1);
@@ -61,7 +61,7 @@ size_t PieceCount(std::span<const Run> runs, size_t threads, bool migration) {
                       DiskSpeed::kLeastWorkers * kRoundsToFreeRuns});
   }
   const uint64_t most = threads * (migration ? kMigrationPiecesPerThread : kPiecesPerThread);
-  return std::min(std::max(std::min(cheap, most), least), bytes / kLeastPieceBytes);
+  return std::min(std::max(std::min(cheap, most), least), bytes / env.options.least_piece_bytes);
 }
 
 // An ingest syncs each table again, and the manifest, all at once. So a disk with few operations
@@ -309,7 +309,7 @@ MergePass::MergePass(const Environment& env, const SegmentFiles& files, DiskSpee
       files_(files),
       speed_(speed),
       buffers_(buffers),
-      cuts_(SplitRuns(files, runs, PieceCount(runs, env.Threads(), files.compress))),
+      cuts_(SplitRuns(files, runs, PieceCount(env, runs, files.compress))),
       round_bytes_(files.compress ? std::max(kLeastRoundBytes, FileBytes(runs) / kRoundsToFreeRuns)
                                   : kNoLimit) {}
 
@@ -377,7 +377,8 @@ void MergePass::Consolidate(RunSet& runs) {
 }
 
 void MergePass::Merge(std::span<const store::Target> targets,
-                      const store::CollectionView* referenced, RangeSet& left, RunSet& runs,
+                      const store::CollectionView* referenced, RangeSet& left,
+                      const std::string& until, RunSet& runs,
                       std::optional<store::Witness>& witness, store::Store::Flush flush) {
   std::vector<std::string> cuts = cuts_;
   for (size_t slot = 0; slot < targets.size(); ++slot) cuts.push_back(SlotRange(slot).end);
@@ -387,7 +388,9 @@ void MergePass::Merge(std::span<const store::Target> targets,
       referenced == nullptr
           ? 0
           : referenced->snapshot().StoredBytes(referenced->layout().live.documents().prefix);
-  Round round(env_, left.CutAt(cuts),
+  RangeSet reach = left;
+  reach.Remove({until, AllSlots().end});
+  Round round(env_, reach.CutAt(cuts),
               LimitsFor(runs.runs, std::max(round_bytes_, referenced_bytes / kRoundsToFreeRuns)));
   const double weight = env_.progress.Read().tally.EntryWeight();
   std::vector<store::TableWriter> tables;

@@ -40,11 +40,14 @@ class MergePass {
 
   // Merges the runs with each target's frozen side buffer, whose record wins, and ingests the
   // result. `targets` go by slot; `left` must hold nothing of one that was dropped. Takes what it
-  // merged out of `left` and `runs`. If they hold references, `referenced` has those documents.
-  // An ingest replaces `witness`: with none, if an earlier attempt had added the same entry.
+  // merged, which is below `until`, out of `left` and `runs`. If they hold references, `referenced`
+  // has those documents. An ingest replaces `witness`: with none, if an earlier attempt had added
+  // the same entry.
   void Merge(std::span<const store::Target> targets, const store::CollectionView* referenced,
-             RangeSet& left, RunSet& runs, std::optional<store::Witness>& witness,
-             store::Store::Flush flush);
+             RangeSet& left, const std::string& until, RunSet& runs,
+             std::optional<store::Witness>& witness, store::Store::Flush flush);
+
+  const std::vector<std::string>& cuts() const { return cuts_; }
 
  private:
   RoundLimits LimitsFor(std::span<const Run> runs, uint64_t write_bytes);

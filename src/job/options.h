@@ -19,11 +19,17 @@ struct Options {
   size_t max_fan_in = 2048;
   // Side buffers with this many records are merged into tables, and not drained one by one.
   uint64_t least_catch_up_records = 400'000;
+  // The merge cuts its runs into no smaller pieces for its workers.
+  uint64_t least_piece_bytes = 512 << 10;
   // Outside the store. With it, the progress shown does not step back after a crash, and the work
   // that was lost is counted.
   std::filesystem::path progress_file;
   // Frees disk space that is worth less than a job's work. It is called before any is discarded.
   std::function<void()> make_room = [] {};
+  // Whether a backup or another member is copying the store, and so keeps its tables.
+  std::function<bool()> is_copied = [] { return false; };
+  // A smaller migration is merged and drained in one slice. See store::Slice.
+  int64_t least_sliced_bytes = 256 << 20;
 };
 
 }  // namespace underway::job

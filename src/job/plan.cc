@@ -13,6 +13,7 @@ constexpr size_t kSampleDocuments = 16;
 constexpr int64_t kSmallCollectionBytes = 256 << 20;
 // Up to here, the need of compactions grows with the store's tables.
 constexpr uint64_t kGrownReserveBytes = uint64_t{2} << 30;
+constexpr uint64_t kInPlaceSlackBytes = 128 << 20;  // For the deferred writes, and the log.
 // Of a migration. A pass that only adds indexes to the new copy counts its percent from 0 again.
 constexpr double kLaterPassShare = 0.1;
 
@@ -75,6 +76,14 @@ uint64_t LiveBytes(const store::CollectionView& collection) {
 uint64_t PeakBytes(const store::CollectionView& collection, const Work& work) {
   return work.kind == Work::Kind::kMigrate ? LiveBytes(collection) * 3 / 2
                                            : BytesToBuild(collection, work.job);
+}
+
+// A table goes once the scan has passed all of it, and a run's segment once the merge has.
+uint64_t InPlaceBytes(const store::CollectionView& collection) {
+  const uint64_t live = LiveBytes(collection);
+  const uint64_t overlap =
+      collection.snapshot().OverlapBytes(collection.layout().live.documents().prefix);
+  return std::max(overlap + live / 32, live / 6) + kInPlaceSlackBytes;
 }
 
 // What a job that has begun is expected to add to what its checkpoint holds.
@@ -185,18 +194,60 @@ class Planner {
     std::ranges::stable_partition(candidates, &Candidate::begun);
     std::ranges::stable_partition(
         candidates, [&](const Candidate& each) { return enforced.contains(each.work.job); });
-    if (collection.format() != definition.format || collection.layout().next) {
+    if (collection.format() != definition.format || collection.layout().next ||
+        collection.layout().deferral) {
       candidates.push_back(Consider(collection, Work::Kind::kMigrate, definition.migration));
     }
     return candidates;
   }
 
+  void AddInPlace(const store::CollectionView& collection) {
+    std::vector<Candidate> candidates = Candidates(collection);
+    Work& work = candidates.back().work;
+    for (const Candidate& build : std::span(candidates).first(candidates.size() - 1)) {
+      plan_.unfinished[build.work.job] = {.stalled = true,
+                                          .note = fmt::format("held behind job {}", work.job)};
+    }
+    const store::Layout& layout = collection.layout();
+    const Standing& standing = inputs_.standing;
+    const catalog::Format& wanted = collection.definition().format;
+    // Until the release it can still serve again from the old copy.
+    const bool turns_back =
+        !layout.released() && !layout.deferral->replaying() &&
+        (!standing.has_turn || IsPaused(work) || collection.format() == wanted ||
+         (layout.next && layout.next->format != wanted));
+    work.way =
+        turns_back || layout.deferral->replaying() ? Work::Way::kReplay : Work::Way::kInPlace;
+    Unfinished& unfinished =
+        plan_.unfinished[work.job] = {.record = work.record, .begun = true, .may_switch = true};
+    unfinished.buffered = *collection.targets().front().buffered;
+    if (IsPaused(work) && (layout.released() || collection.format() == wanted)) {
+      unfinished.note = kPaused;
+    } else if (inputs_.copying) {
+      unfinished.note = kCopying;
+    } else if (work.way == Work::Way::kInPlace && !layout.released()) {
+      unfinished.note = standing.wait;
+    } else if (!standing.majority_whole && FreesOldTables(layout)) {
+      unfinished.note = "waiting for a majority of other members to have whole copies";
+    }
+    if (!unfinished.note.empty() || orphans_.contains(work.record)) return;
+    plan_.in_place_bytes += static_cast<uint64_t>(collection.bytes()) / 8 + kInPlaceSlackBytes;
+    plan_.work.push_back(work);
+  }
+
+  static bool FreesOldTables(const store::Layout& layout) {
+    return layout.released() &&
+           (!layout.next || (layout.next->documents().mode == store::Mode::kBuffer &&
+                             !layout.next->documents().frozen));
+  }
+
   void Add(const store::CollectionView& collection) {
+    if (collection.layout().deferral) return AddInPlace(collection);
     const std::optional<store::Copy>& next = collection.layout().next;
     // The side buffer itself would soon fill the disk.
     const bool no_room = !inputs_.room.keeps_begun;
-    std::optional<catalog::JobId> holder, paused_build;
-    for (const auto& [work, targets, begun] : Candidates(collection)) {
+    std::optional<catalog::JobId> holder, begun_build;
+    for (auto& [work, targets, begun] : Candidates(collection)) {
       const bool migration = work.kind == Work::Kind::kMigrate;
       const bool unwanted = migration && next && next->format != collection.definition().format;
       if (unwanted || (begun && no_room)) {
@@ -225,12 +276,21 @@ class Planner {
         unfinished.note = fmt::format("held behind job {}", *holder);
       }
       // The switch would change the entries of a build that has begun, and so lose its work.
-      if (!migration && begun && unfinished.note == kPaused) paused_build = work.job;
-      if (migration && paused_build && unfinished.note.empty()) {
-        unfinished.stalled = true;
-        unfinished.note = fmt::format("held behind job {}, which is paused", *paused_build);
+      if (!migration && begun && (unfinished.note == kPaused || !inputs_.long_without_room)) {
+        begun_build = work.job;
       }
+      if (migration && begun_build && !unfinished.stalled && unfinished.note != kPaused) {
+        const bool paused = plan_.unfinished[*begun_build].note == kPaused;
+        unfinished.stalled = true;
+        unfinished.note =
+            fmt::format("held behind job {}{}", *begun_build, paused ? ", which is paused" : "");
+      }
+      if (unfinished.stalled) unfinished.wants_aside = false;
       if (!unfinished.note.empty()) continue;
+      if (unfinished.wants_aside && MayRelease()) {
+        work.way = Work::Way::kInPlace;
+        one_in_place_ = true;
+      }
       holder = work.job;
       claimed_[work.kind] += claim;
       // An earlier record under that key must go first.
@@ -275,6 +335,17 @@ class Planner {
     return std::min(copy, std::max(now, kGrownReserveBytes) - now);
   }
 
+  // The collection's tables then leave the store, and need no room for compactions.
+  bool FitsInPlace(const store::CollectionView& collection) const {
+    const uint64_t live = LiveBytes(collection);
+    const uint64_t others = std::max(inputs_.room.compaction_bytes, live) - live;
+    return InPlaceBytes(collection) + others <= inputs_.room.in_place_bytes;
+  }
+
+  bool MayRelease() const {
+    return inputs_.standing.has_turn && inputs_.standing.wait.empty() && !one_in_place_;
+  }
+
   bool IsPaused(const Work& work) const {
     const catalog::Job* job = snapshot_.catalog().FindJob(work.job);
     return job != nullptr && job->paused;
@@ -296,13 +367,23 @@ class Planner {
       unfinished.short_of_space = free < needed + (unfinished.begun ? live / 2 : 2 * live);
     }
     if (IsPaused(work)) return kPaused;
-    if (inputs_.copying) return "waiting for the copy of another member's store, and its log";
+    if (inputs_.copying) return kCopying;
     if (!unfinished.begun) {
       claim = PeakBytes(collection, work);
       needed += CompactionGrowth(live) + claim;  // A build's claim is already twice what it leaves.
     }
     // A drain needs no more room, and frees the side buffer.
     if (unfinished.begun && (targets.empty() || targets[0].mode == store::Mode::kDrain)) return {};
+    if (migration && inputs_.standing.may_ask) {
+      // One that has begun asks in good time, and goes on beside the old copy meanwhile.
+      const bool runs_out =
+          needed > free || (free < live / 8 && free < BytesToCome(collection, work, targets));
+      unfinished.wants_aside = runs_out && FitsInPlace(collection);
+      if (unfinished.wants_aside && MayRelease()) return {};
+      if (unfinished.wants_aside && needed > free) {
+        return one_in_place_ ? "waiting for another migration in place" : inputs_.standing.wait;
+      }
+    }
     if (needed > free) {
       unfinished.stalled = true;
       return fmt::format("waiting for disk space: it needs {} MiB, and jobs may take {} MiB",
@@ -320,9 +401,12 @@ class Planner {
   }
 
   static constexpr const char* kPaused = "paused";
+  static constexpr const char* kCopying =
+      "waiting for the copy of another member's store, and its log";
 
   const store::Snapshot& snapshot_;
   const PlanInputs& inputs_;
+  bool one_in_place_ = DefersWrites(snapshot_);
   std::set<std::string> records_;
   std::map<store::Prefix, std::string> owners_;  // The record that names each target.
   std::set<std::string> orphans_;                // Records that nothing has claimed yet.
@@ -346,10 +430,17 @@ bool IsComplete(const store::Snapshot& snapshot, const catalog::Job& job) {
   if (collection == nullptr) return true;
   const catalog::Collection& definition = collection->definition();
   if (job.kind == catalog::JobKind::kMigration) {
-    return definition.migration != job.id || collection->format() == definition.format;
+    return definition.migration != job.id ||
+           (collection->format() == definition.format && !collection->layout().deferral);
   }
   return std::ranges::all_of(definition.indexes, [&](const catalog::Index& index) {
     return index.job != job.id || collection->CompleteIndex(index.id) != nullptr;
+  });
+}
+
+bool DefersWrites(const store::Snapshot& snapshot) {
+  return std::ranges::any_of(snapshot.unfinished(), [](const store::CollectionView& collection) {
+    return collection.layout().deferral.has_value();
   });
 }
 

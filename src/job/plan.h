@@ -2,8 +2,8 @@
 // copy is built, even after its commit marker, and a collection in the wrong format is migrated.
 //
 // Invariant: one job at a time works on a collection, builds before a migration. The others keep
-// what they have done, and one that cannot work holds up no other, except that a paused build that
-// has begun holds up a migration.
+// what they have done, and one that cannot work holds up no other, except that a build that has
+// begun holds up a migration, and a migration in place holds up every build.
 #pragma once
 
 #include <algorithm>
@@ -29,11 +29,15 @@ struct Work {
     kDiscard,  // Drops the record, its files and the `discarded` targets.
   };
 
+  // Of a migration. See in_place.h.
+  enum class Way : uint8_t { kBeside, kInPlace, kReplay };
+
   Kind kind = Kind::kBuild;
   std::string record;  // The key of its checkpoint. No two run at once with the same.
   catalog::CollectionId collection = 0;
   catalog::JobId job = 0;
   std::vector<store::Prefix> discarded;  // One of the next copy stands for all of it.
+  Way way = Way::kBeside;
 
   bool operator==(const Work&) const = default;
 };
@@ -43,6 +47,7 @@ struct Unfinished {
   std::string record;
   bool begun = false;
   bool short_of_space = false;  // It migrates only in its turn.
+  bool wants_aside = false;     // It lacks the room to end beside the old copy.
   bool may_switch = false;
   bool stalled = false;   // For want of disk space, or behind another job.
   uint64_t buffered = 0;  // The side records written for it since the store was opened.
@@ -53,6 +58,7 @@ struct Plan {
   std::vector<Work> work;
   std::map<catalog::JobId, Unfinished> unfinished;
   bool discards_for_space = false;
+  uint64_t in_place_bytes = 0;  // The room that migrations in place need.
 };
 
 using TurnsOf =
@@ -66,17 +72,34 @@ inline coordinator::Turns EveryTurn(const catalog::Catalog& /*catalog*/,
 struct DiskRoom {
   static DiskRoom Of(const runtime::DiskLedger& ledger) {
     return {.bytes = ledger.RoomAtBest(runtime::Claim::kJobs),
+            .in_place_bytes = ledger.RoomInPlace(/*at_best=*/true),
             .keeps_begun = ledger.RoomAtBest(runtime::Claim::kBegunJobs) > 0,
             .compaction_bytes = ledger.need(runtime::Claim::kCompactions)};
   }
 
   uint64_t bytes = uint64_t{1} << 50;
+  uint64_t in_place_bytes = 0;
   bool keeps_begun = true;
   uint64_t compaction_bytes = 0;
 };
 
+// How this member stands in its set. See step_aside.h.
+struct Standing {
+  bool new_layouts = true;  // See Environment.
+  bool may_ask = false;     // The set could spare it.
+  bool has_turn = false;
+  bool majority_whole = true;  // Of the other members' copies, as far as it knows.
+  bool aside = false;
+  std::string wait;  // Why it may not release an old copy yet.
+
+  bool operator==(const Standing&) const = default;
+};
+
 struct PlanInputs {
   DiskRoom room;
+  // Jobs have had no room for so long that a migration's switch may be the only way to get any.
+  bool long_without_room = false;
+  Standing standing;
   TurnsOf turns = EveryTurn;
   bool copying = false;                  // Another member's store is about to replace this one.
   std::vector<catalog::JobId> verdicts;  // Wanted, and not yet reached.
@@ -89,6 +112,9 @@ std::map<catalog::JobId, uint64_t> DocumentsLeft(const store::Snapshot& snapshot
 
 // Whether the snapshot holds all of the job's indexes, or the collection in its desired format.
 bool IsComplete(const store::Snapshot& snapshot, const catalog::Job& job);
+
+// Whether any collection is being migrated in place.
+bool DefersWrites(const store::Snapshot& snapshot);
 
 // The targets of a build or a migration that are begun and not complete.
 std::vector<store::Target> UnfinishedTargets(const catalog::Collection& definition,

@@ -73,6 +73,7 @@ void Progress::BeginComparison(uint64_t entries, uint64_t compared_earlier) {
   const std::lock_guard lock(mutex_);
   tally_.comparable = entries;
   tally_.compared_earlier = compared_earlier;
+  tally_.compared = 0;
   RestartPace();  // Its few percent may take as long as the scan.
   Raise();
 }

@@ -31,6 +31,9 @@ struct Environment {
   Throttle& throttle;
   Progress& progress;
   bool migration = false;
+  bool in_place = false;
+  // Whether every member can read the layouts of set version 7, should it copy this store.
+  bool new_layouts = true;
 
   runtime::Task::Options TaskOptions() const;
   // As many as the options and the rate limit call for.

@@ -10,6 +10,7 @@
 #include "job/build.h"
 #include "job/checkpoint.h"
 #include "job/dry_run.h"
+#include "job/replay.h"
 #include "store/finished_indexes.h"
 
 namespace underway::job {
@@ -20,6 +21,7 @@ using std::chrono::milliseconds;
 
 // Later claims on the disk leave this much free for the next round of a job.
 constexpr uint64_t kRoundBytes = 256 << 20;
+constexpr std::chrono::minutes kLongWithoutRoom{2};
 constexpr int kMaxTasks = 32;  // Of each kind, so that no kind holds up another.
 // While a job is unfinished: how often to keep its progress and look at the free space.
 constexpr milliseconds kTick{100};
@@ -140,6 +142,7 @@ LocalState Runner::State(catalog::JobId job) const {
     state.begun = it->second.begun;
     state.stalled = it->second.stalled;
     state.need = it->second.short_of_space ? Need::kCopyTurn : Need::kNothing;
+    if (it->second.wants_aside) state.need = Need::kAsideTurn;
   }
   for (const auto& [record, failure] : failures_) {
     // One that has since come as far as its switch needs a turn, which no stalled member gets.
@@ -169,6 +172,12 @@ void Runner::KeepProgress() {
   if (!options_.progress_file.empty()) WriteHighWaters(options_.progress_file, marks);
   lock.lock();
   high_waters_ = std::move(marks);
+}
+
+bool Runner::WantsAside() const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(plan_.unfinished,
+                             [](const auto& job) { return job.second.wants_aside; });
 }
 
 bool Runner::Idle() const {
@@ -215,7 +224,8 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     it = it->second.ended ? tasks_.erase(it) : std::next(it);
   }
   const uint64_t wakes = wakes_;
-  PlanInputs inputs{.turns = hooks_.turns, .copying = hooks_.copying()};
+  PlanInputs inputs{
+      .standing = hooks_.standing(), .turns = hooks_.turns, .copying = hooks_.copying()};
   for (const auto& [job, verdict] : verdicts_) {
     if (!verdict) inputs.verdicts.push_back(job);
   }
@@ -227,6 +237,8 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     const bool replaying = store_.finished_indexes().awaited() != kMaxPosition;
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     inputs.room = DiskRoom::Of(store_.UpdateLedger());
+    if (inputs.room.bytes > 0 || snapshot->unfinished().empty()) had_room_at_ = Clock::now();
+    inputs.long_without_room = Clock::now() - had_room_at_ > kLongWithoutRoom;
     Plan plan = MakePlan(*snapshot, inputs);
     if (plan.discards_for_space) {
       options_.make_room();
@@ -234,7 +246,8 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
       plan = MakePlan(*snapshot, inputs);
     }
     const bool writes = std::ranges::any_of(plan.work, Builds);
-    store_.ledger()->SetNeed(runtime::Claim::kJobs, writes ? kRoundBytes : 0);
+    store_.ledger()->SetNeed(runtime::Claim::kJobs,
+                             writes ? std::max(kRoundBytes, plan.in_place_bytes) : 0);
     wanted.insert(wanted.end(), plan.work.begin(), plan.work.end());
     DropComparisons(*snapshot, plan, wanted);
     if (replaying) plan.work.clear();
@@ -256,15 +269,17 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
 void Runner::DropComparisons(const store::Snapshot& snapshot, const Plan& plan,
                              const std::vector<Work>& wanted) {
   try {
+    OldTables::RemoveUnused(store_, wanted);
     for (const catalog::CollectionId id : store::DurableSnapshot::List(store_)) {
       const auto migrates = [&](const Work& work) {
         return work.kind == Work::Kind::kMigrate && work.collection == id;
       };
       if (std::ranges::any_of(wanted, migrates)) continue;
       const store::CollectionView* collection = snapshot.FindCollection(id);
-      const auto waiting = collection != nullptr && collection->layout().next
-                               ? plan.unfinished.find(collection->definition().migration)
-                               : plan.unfinished.end();
+      const auto waiting =
+          collection != nullptr && (collection->layout().next || collection->layout().deferral)
+              ? plan.unfinished.find(collection->definition().migration)
+              : plan.unfinished.end();
       if (waiting == plan.unfinished.end() ||
           (waiting->second.short_of_space &&
            store::DurableSnapshot::OwnShare(store_, id) > kMostReplacedShare)) {
@@ -384,8 +399,14 @@ void Runner::Execute(Task& task) {
 }
 
 void Runner::Perform(Task& task) {
-  const Environment env{store_,        options_,       memory_,
-                        task.throttle, *task.progress, task.work.kind == Work::Kind::kMigrate};
+  const Environment env{store_,
+                        options_,
+                        memory_,
+                        task.throttle,
+                        *task.progress,
+                        task.work.kind == Work::Kind::kMigrate,
+                        task.work.way != Work::Way::kBeside,
+                        hooks_.standing().new_layouts};
   if (task.work.kind == Work::Kind::kDiscard) {
     if (!task.work.discarded.empty()) {
       LogInfo(
@@ -403,21 +424,34 @@ void Runner::Perform(Task& task) {
     });
     return;
   }
+  // False if it is interrupted first.
+  const auto finish = [&](auto& worker) {
+    bool more = true;
+    for (int rounds = 1; more && !task.throttle.interrupted(); ++rounds) {
+      more = worker.Advance();
+      // The first one's checkpoint is durable when the second ends.
+      if (rounds == 2) Recovered(task);
+    }
+    return !more;
+  };
+  if (task.work.way == Work::Way::kReplay) {
+    if (Replay replay(env, task.work.collection); finish(replay)) Settle(task);
+    return;
+  }
+  if (task.work.way == Work::Way::kInPlace) {
+    if (Release release(env, task.work); !finish(release)) return;
+  }
   Builder builder(env, task.work,
                   {.await = [&] { return AwaitSwitch(task); }, .end = [this] { Wake(); }});
-  bool more = true;
-  for (int rounds = 1; more && !task.throttle.interrupted(); ++rounds) {
-    more = builder.Advance();
-    // The first one's checkpoint is durable when the second ends.
-    if (rounds == 2) Recovered(task);
-  }
-  if (!more) {
-    std::unique_lock lock(mutex_);
-    task.settled = true;
-    lock.unlock();
-    hooks_.on_change();
-  }
+  if (finish(builder)) Settle(task);
   builder.Close();
+}
+
+void Runner::Settle(Task& task) {
+  std::unique_lock lock(mutex_);
+  task.settled = true;
+  lock.unlock();
+  hooks_.on_change();
 }
 
 bool Runner::AwaitSwitch(Task& task) {

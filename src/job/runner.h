@@ -26,6 +26,7 @@ struct Hooks {
   TurnsOf turns = EveryTurn;
   // Whether the store is about to be replaced, so that work on it would be wasted.
   std::function<bool()> copying = [] { return false; };
+  std::function<Standing()> standing = [] { return Standing(); };
   // After a job's LocalState changes other than in its progress. No lock is held.
   std::function<void()> on_change = [] {};
 };
@@ -59,6 +60,8 @@ class Runner {
 
   // Its high-water marks are those of the progress file, so they do not step back after a crash.
   LocalState State(catalog::JobId job) const;
+  // Whether a migration lacks the room to end beside its old copy.
+  bool WantsAside() const;
   // Whether the last Wake has been acted on, and nothing is running or due to be tried again.
   bool Idle() const;
 
@@ -95,6 +98,7 @@ class Runner {
   std::shared_ptr<Progress> ProgressOf(catalog::JobId job);
   void Execute(Task& task);
   void Perform(Task& task);
+  void Settle(Task& task);
   bool AwaitSwitch(Task& task);
   void Recovered(Task& task);
   void Failed(const Work& work, const std::exception& failure);
@@ -113,6 +117,7 @@ class Runner {
   uint64_t wakes_ = 0;
   uint64_t planned_wakes_ = 0;
   bool store_failed_ = false;
+  Clock::time_point had_room_at_ = Clock::now();  // The supervisor's.
   Plan plan_;
   std::map<std::string, Task> tasks_;  // By record, as are failures.
   std::map<std::string, Failure> failures_;

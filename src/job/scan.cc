@@ -82,6 +82,8 @@ class Documents {
   const store::DocumentSource& Get() {
     const store::CollectionView& collection = Collection();
     const std::lock_guard lock(mutex_);
+    if (source_.released && !released_) released_ = source_.released(paths_);
+    if (released_) return *released_;
     if (!source_.flushed()) return current_ ? *current_ : current_.emplace(collection, paths_);
     if (!flushed_) flushed_.emplace(store_, collection.layout().live.documents().prefix, paths_);
     return *flushed_;
@@ -94,6 +96,7 @@ class Documents {
   std::mutex mutex_;
   std::shared_ptr<const store::Snapshot> snapshot_;
   std::optional<store::DocumentSource> current_, flushed_;
+  std::unique_ptr<store::DocumentSource> released_;
 };
 
 // What the workers of one round share.
@@ -205,7 +208,7 @@ class Scanner {
 
   void WriteRun() {
     const bool limited = runtime::Task::Current()->DiskIsLimited(runtime::kWrite);
-    const uint64_t segments = limited ? kSegmentsPerTurn : kSegmentsPerRun;
+    const uint64_t segments = limited && !shared_.env.in_place ? kSegmentsPerTurn : kSegmentsPerRun;
     const uint64_t segment_bytes = copying_
                                        ? std::max(kLeastSegmentBytes, buffer_.bytes() / segments)
                                        : std::numeric_limits<uint64_t>::max();

@@ -27,6 +27,8 @@ struct ScanSource {
   bool hold = false;
   // Whether cached documents go into them as references (reference.h).
   bool references = false;
+  // If set, it gives the documents in place of the live copy.
+  std::function<std::unique_ptr<store::DocumentSource>(const column::Paths&)> released;
 };
 
 // Above every document key and entry key.

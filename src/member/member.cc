@@ -129,7 +129,11 @@ struct Member::Impl {
              {.memory_bytes = options.job_memory_bytes,
               .threads = options.threads,
               .progress_file = options.directory / kJobProgressName,
-              .make_room = query::TemporaryFile::RevokeAll}) {
+              .make_room = query::TemporaryFile::RevokeAll,
+              .is_copied = [outgoing = replica::Directory(options.directory).outgoing] {
+                std::error_code none;
+                return !fs::is_empty(outgoing, none) && !none;
+              }}) {
     query::TemporaryFile::ChargeTo(store->ledger());
     machine.FollowSetVersion([this] { return replica.set_version(); });
   }

@@ -56,12 +56,18 @@ uint64_t DiskLedger::RoomWith(Claim claim, uint64_t more) const {
   return Beyond(available_() + reserved_ + more, Line(claim));
 }
 
-uint64_t DiskLedger::RoomAtBest(Claim claim) const {
+uint64_t DiskLedger::HeldAfter(Claim claim) const {
   uint64_t held = 0;
   for (size_t later = static_cast<size_t>(claim) + 1; later < kClaims; ++later) {
     held += accounts_[later].held;
   }
-  return RoomWith(claim, held);
+  return held;
+}
+
+uint64_t DiskLedger::RoomAtBest(Claim claim) const { return RoomWith(claim, HeldAfter(claim)); }
+
+uint64_t DiskLedger::RoomInPlace(bool at_best) const {
+  return Beyond(available_() + (at_best ? HeldAfter(Claim::kJobs) : 0), Margin(Claim::kWrites));
 }
 
 uint64_t DiskLedger::RoomOnLogDisk(Claim claim, uint64_t available) {

@@ -51,6 +51,9 @@ class DiskLedger {
   uint64_t Room(Claim claim) const { return RoomWith(claim, 0); }
   // What it may write once the later claims have given way.
   uint64_t RoomAtBest(Claim claim) const;
+  // A migration in place frees as much as it writes, and cannot be given up. So it goes before
+  // compactions, though it has no share in the reserve.
+  uint64_t RoomInPlace(bool at_best = false) const;
   // The same order on a disk that holds only a log.
   static uint64_t RoomOnLogDisk(Claim claim, uint64_t available);
   // Not counting the reserve.
@@ -73,6 +76,7 @@ class DiskLedger {
 
   Account& account(Claim claim) { return accounts_[static_cast<size_t>(claim)]; }
   const Account& account(Claim claim) const { return accounts_[static_cast<size_t>(claim)]; }
+  uint64_t HeldAfter(Claim claim) const;
   uint64_t RoomWith(Claim claim, uint64_t more) const;
   bool Resize(uint64_t bytes);  // The caller holds the lock.
 

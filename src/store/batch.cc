@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "store/database.h"
+#include "store/deferred.h"
 #include "store/layer.h"
 #include "store/records.h"
 #include "store/rocks.h"
@@ -52,8 +53,12 @@ Batch::Batch(const Snapshot& before)
 
 Batch::~Batch() = default;
 
-// A layer can be withdrawn, so it holds a change whole or not at all.
 void Batch::Change(const DocumentChange& change) {
+  if (!Defer(change)) ChangeStored(change);
+}
+
+// A layer can be withdrawn, so it holds a change whole or not at all.
+void Batch::ChangeStored(const DocumentChange& change) {
   DiffAll(change, /*may_leave_over=*/layer_ == nullptr);
   if (left_over_.empty()) return;
   SetLeftover(NewLeftover(*change.collection, change.id_key, std::exchange(left_over_, {})),
@@ -61,8 +66,32 @@ void Batch::Change(const DocumentChange& change) {
 }
 
 bool Batch::TryChange(const DocumentChange& change) {
+  if (Defer(change)) return true;
   DiffAll(change, /*may_leave_over=*/true);
   return std::exchange(left_over_, {}).empty();
+}
+
+bool Batch::Defer(const DocumentChange& change) {
+  const Layout& layout = change.collection->layout();
+  if (!layout.Defers(change.id_key)) return false;
+  change.collection->targets().front().buffered->fetch_add(1, std::memory_order_relaxed);
+  const Prefix buffer = layout.deferral->buffer;
+  const auto set = [&](char kind, std::string_view rest) {
+    Set(buffer.family, PrefixBytes(buffer), change.id_key, rest, {&kind, 1});
+  };
+  if (change.patches.empty()) {
+    change.document ? set(DeferredChange::kPut, change.document->bytes())
+                    : set(DeferredChange::kDeleted, "");
+    return true;
+  }
+  uint64_t count = change.earlier_patches;
+  for (const std::string_view patch : change.patches) {
+    Set(buffer, DeferredChange::PatchKey(change.id_key, count++), patch);
+  }
+  std::string rest;
+  PutVarint(rest, count);
+  set(DeferredChange::kPatched, rest);
+  return true;
 }
 
 void Batch::DiffAll(const DocumentChange& change, bool may_leave_over) {
@@ -134,7 +163,7 @@ void Batch::ReadOld(const DocumentChange& change) {
   }
   // Most updates leave a document where it is, which saves format 2 the read of its _id index.
   if (!(new_.document && collection.Fetch(new_.key.bytes(), stored_)) &&
-      !collection.FindById(change.id_key, stored_)) {
+      !collection.FindStored(change.id_key, stored_)) {
     Fail(Code::kDataCorruptionDetected, "the log changes a document that {} lacks, with key {}",
          collection.definition().ns, Hex(change.id_key));
   }
@@ -158,8 +187,8 @@ void Batch::Diff(const BoundTarget& bound, bool moved) {
   // A document that moves may slip behind a scan unseen, so even its unchanged entries are
   // buffered.
   // The document itself is always written, since `old_` may be only some of its fields.
-  const bool keep_unchanged =
-      (moved && target.mode == Mode::kBuffer) || target.kind == TargetKind::kDocuments;
+  const bool keep_unchanged = (moved && (target.mode == Mode::kBuffer || target.frozen)) ||
+                              target.kind == TargetKind::kDocuments;
 
   size_t next_old = 0;
   for (const Entry& entry : new_.entries) {
@@ -189,10 +218,13 @@ void Batch::Diff(const BoundTarget& bound, bool moved) {
 void Batch::Route(const BoundTarget& bound, std::string_view key,
                   std::optional<std::string_view> value) {
   const Target& target = bound.target;
-  if (target.mode == Mode::kBuffer) {
+  if (target.slice && key < target.slice->begin) return Set(target.prefix, key, value);
+  const bool ahead = target.slice && target.slice->end && key >= *target.slice->end;
+  if (target.mode == Mode::kBuffer || ahead) {
     bound.buffered->fetch_add(1, std::memory_order_relaxed);
     const char tag = value ? SideRecord::kPut : SideRecord::kDelete;
-    Set(target.side.family, PrefixBytes(target.side), key, value.value_or(""), {&tag, 1});
+    Set(Family::kSide, PrefixBytes(ahead ? target.frozen : target.side), key, value.value_or(""),
+        {&tag, 1});
     return;
   }
   Set(target.prefix, key, value);

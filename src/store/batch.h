@@ -29,6 +29,10 @@ struct DocumentChange {
   std::optional<bson::View> document;  // None if it is deleted.
   // If known: the fields of that snapshot's document that the collection's definition names.
   std::optional<bson::View> old_fields;
+  // Only if the change is deferred: patches of the stored document, which follow those that were
+  // deferred earlier. If there are any, `document` means nothing.
+  std::vector<std::string_view> patches;
+  uint64_t earlier_patches = 0;
 };
 
 class Batch {
@@ -41,6 +45,8 @@ class Batch {
   // Like Change, but false for a delete that would leave entries over were it not for the layer.
   // The caller must then withdraw what it has put there, and make the change without a layer.
   bool TryChange(const DocumentChange& change);
+  // Like Change, but it is never deferred, and speaks of the document as the copies hold it.
+  void ChangeStored(const DocumentChange& change);
   // An empty value deletes.
   void SetSessionRecord(std::string_view key, std::string_view value);
   // A piece of an entry that is not whole yet. No value deletes.
@@ -64,6 +70,7 @@ class Batch {
 
   static const Schema& SchemaOf(const Snapshot& snapshot) { return *snapshot.schema_; }
 
+  bool Defer(const DocumentChange& change);
   void DiffAll(const DocumentChange& change, bool may_leave_over);
   void ReadOld(const DocumentChange& change);
   void Diff(const BoundTarget& bound, bool moved);

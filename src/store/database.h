@@ -123,6 +123,7 @@ class Database {
 
   // Throws for a read that failed, after reporting any damage.
   void RequireRead(const rocksdb::Status& status, Family family) const;
+  void ReportDamage(const Error& damage) const { on_fault_(damage); }
   // Reads the table of this name, if it is still in use, and reports any damage.
   void Recheck(const std::filesystem::path& table);
   void Recheck(Family family);

@@ -16,10 +16,15 @@ namespace fs = std::filesystem;
 constexpr const char* kList = "tables";
 constexpr const char* kNote = "note";
 
-fs::path Root(const Database& database) { return fs::path(database.db().GetName()) / "snapshots"; }
+using Use = DurableSnapshot::Use;
 
-fs::path DirectoryOf(const Database& database, catalog::CollectionId collection) {
-  return Root(database) / std::to_string(collection);
+fs::path Root(const Database& database, Use use) {
+  return fs::path(database.db().GetName()) / (use == Use::kReleased ? "released" : "snapshots");
+}
+
+fs::path DirectoryOf(const Database& database, catalog::CollectionId collection,
+                     Use use = Use::kComparison) {
+  return Root(database, use) / std::to_string(collection);
 }
 
 }  // namespace
@@ -32,13 +37,13 @@ DurableSnapshot::DurableSnapshot(std::shared_ptr<Database> database, const fs::p
 
 std::unique_ptr<DurableSnapshot> DurableSnapshot::Take(Store& store,
                                                        catalog::CollectionId collection,
-                                                       std::span<const Prefix> targets) {
+                                                       std::span<const Prefix> targets, Use use) {
   store.Barrier();
   const std::shared_ptr<Database> database = store.database();
-  const fs::path directory = DirectoryOf(*database, collection);
-  Remove(store, collection);
+  const fs::path directory = DirectoryOf(*database, collection, use);
+  Remove(store, collection, use);
   std::unique_ptr<DurableSnapshot> taken(new DurableSnapshot(database, directory));
-  taken->Link(targets);
+  taken->Link(targets, use);
   engine::SyncDirectory(*database->db().GetEnv(), directory);
   taken->columns_.Sync();
   taken->WriteList();
@@ -46,7 +51,7 @@ std::unique_ptr<DurableSnapshot> DurableSnapshot::Take(Store& store,
 }
 
 // The store flushes all families at once and between steps, so its tables show one step.
-void DurableSnapshot::Link(std::span<const Prefix> targets) {
+void DurableSnapshot::Link(std::span<const Prefix> targets, Use use) {
   rocksdb::DB& db = database_->db();
   Require(db.DisableFileDeletions(), "keep the store's tables");
   const absl::Cleanup allow = [&] { db.EnableFileDeletions(false).PermitUncheckedError(); };
@@ -66,7 +71,7 @@ void DurableSnapshot::Link(std::span<const Prefix> targets) {
       if (!linked.insert(file).second) continue;  // Targets of one family can share a table.
       Require(db.GetEnv()->LinkFile(fs::path(table.directory) / file, files_.Path(file)),
               "link " + file);
-      columns_.Link(database_->columns(), fs::path(file).stem());
+      if (use == Use::kComparison) columns_.Link(database_->columns(), fs::path(file).stem());
     }
   }
 }
@@ -77,15 +82,57 @@ std::unique_ptr<DurableSnapshot> DurableSnapshot::Open(Store& store,
   const fs::path directory = DirectoryOf(*database, collection);
   if (!database->db().GetEnv()->FileExists(directory).ok()) return nullptr;
   std::unique_ptr<DurableSnapshot> opened(new DurableSnapshot(database, directory));
-  return opened->ReadList() ? std::move(opened) : nullptr;
+  const std::optional<std::string> list = opened->files_.ReadDispensable(kList);
+  if (!list) return nullptr;
+  opened->ParseList(*list);
+  const auto exists = [&](const Table& table) {
+    return opened->columns_.Exists(fs::path(table.file).stem());
+  };
+  return std::ranges::all_of(opened->tables_, exists) ? std::move(opened) : nullptr;
 }
 
-std::vector<catalog::CollectionId> DurableSnapshot::List(Store& store) {
+std::unique_ptr<DurableSnapshot> DurableSnapshot::OpenReleased(Store& store,
+                                                               catalog::CollectionId collection,
+                                                               const RangeSet& keys) {
+  const std::shared_ptr<Database> database = store.database();
+  std::unique_ptr<DurableSnapshot> opened(
+      new DurableSnapshot(database, DirectoryOf(*database, collection, Use::kReleased)));
+  const std::optional<std::string> list = opened->files_.ReadChecked(kList);
+  if (!list) return nullptr;
+  opened->ParseList(*list);
+  opened->ForgetOthers(keys);
+  std::vector<std::string> names = opened->files_.List();
+  std::ranges::sort(names);
+  const auto exists = [&](const Table& table) {
+    return std::ranges::binary_search(names, table.file);
+  };
+  return std::ranges::all_of(opened->tables_, exists) ? std::move(opened) : nullptr;
+}
+
+void DurableSnapshot::ForgetOthers(const RangeSet& keys) {
+  std::erase_if(tables_, [&](const Table& table) {
+    const std::string base = PrefixBytes(table.target) + static_cast<char>(Section::kData);
+    return std::ranges::none_of(keys.ranges(), [&](const Range& range) {
+      return table.largest_key >= base + range.begin && table.smallest_key < base + range.end;
+    });
+  });
+}
+
+void DurableSnapshot::KeepOnly(const RangeSet& keys) {
+  ForgetOthers(keys);
+  std::set<std::string_view> kept;
+  for (const Table& table : tables_) kept.insert(table.file);
+  for (const std::string& name : files_.List()) {
+    if (name.ends_with(".sst") && !kept.contains(name)) files_.Remove(name);
+  }
+}
+
+std::vector<catalog::CollectionId> DurableSnapshot::List(Store& store, Use use) {
   const std::shared_ptr<Database> database = store.database();
   rocksdb::Env& env = *database->db().GetEnv();
   std::vector<catalog::CollectionId> collections;
-  if (env.FileExists(Root(*database)).IsNotFound()) return collections;
-  for (const std::string& name : engine::ListDirectory(env, Root(*database))) {
+  if (env.FileExists(Root(*database, use)).IsNotFound()) return collections;
+  for (const std::string& name : engine::ListDirectory(env, Root(*database, use))) {
     collections.push_back(std::strtoull(name.c_str(), nullptr, 10));
   }
   return collections;
@@ -107,9 +154,9 @@ double DurableSnapshot::OwnShare(Store& store, catalog::CollectionId collection)
   return own == 0 ? 0 : static_cast<double>(own) / static_cast<double>(all);
 }
 
-void DurableSnapshot::Remove(Store& store, catalog::CollectionId collection) {
+void DurableSnapshot::Remove(Store& store, catalog::CollectionId collection, Use use) {
   const std::shared_ptr<Database> database = store.database();
-  engine::RemoveTree(*database->db().GetEnv(), DirectoryOf(*database, collection));
+  engine::RemoveTree(*database->db().GetEnv(), DirectoryOf(*database, collection, use));
 }
 
 engine::PinnedFamily DurableSnapshot::TablesOf(Prefix target) const {
@@ -144,10 +191,8 @@ void DurableSnapshot::WriteList() {
   files_.WriteChecked(kList, list);
 }
 
-bool DurableSnapshot::ReadList() {
-  const std::optional<std::string> list = files_.ReadDispensable(kList);
-  if (!list) return false;
-  for (Reader in(*list); !in.done();) {
+void DurableSnapshot::ParseList(std::string_view list) {
+  for (Reader in(list); !in.done();) {
     tables_.push_back({{in.Fixed<Family>(), static_cast<uint32_t>(in.Varint())},
                        static_cast<int>(in.Varint()),
                        std::string(in.Bytes()),
@@ -155,8 +200,6 @@ bool DurableSnapshot::ReadList() {
                        std::string(in.Bytes()),
                        std::string(in.Bytes())});
   }
-  return std::ranges::all_of(
-      tables_, [&](const Table& table) { return columns_.Exists(fs::path(table.file).stem()); });
 }
 
 void DurableSnapshot::SetNote(std::string_view note) { files_.WriteChecked(kNote, note); }

@@ -12,15 +12,20 @@
 #include <string>
 #include <vector>
 
+#include "base/ranges.h"
 #include "engine/pinned_family.h"
 #include "store/column_files.h"
 #include "store/store.h"
 
 namespace underway::store {
 
-// A collection has at most one.
+// A collection has at most one for each use.
 class DurableSnapshot {
  public:
+  enum class Use : uint8_t {
+    kComparison,
+    kReleased,  // The only copy of its documents, without column files. See Step::ReleaseLive.
+  };
   struct Table {
     Prefix target;
     int level = 0;
@@ -31,21 +36,29 @@ class DurableSnapshot {
 
   // As of a step no earlier than the last that has returned. It replaces the collection's last.
   static std::unique_ptr<DurableSnapshot> Take(Store& store, catalog::CollectionId collection,
-                                               std::span<const Prefix> targets);
+                                               std::span<const Prefix> targets,
+                                               Use use = Use::kComparison);
   // Null if there is none, or a part of it is missing or damaged.
   static std::unique_ptr<DurableSnapshot> Open(Store& store, catalog::CollectionId collection);
+  // Likewise, but only the tables that hold the keys of these documents count. It throws if the
+  // disk fails.
+  static std::unique_ptr<DurableSnapshot> OpenReleased(Store& store,
+                                                       catalog::CollectionId collection,
+                                                       const RangeSet& keys);
   // The collections that have one, whole or not.
-  static std::vector<catalog::CollectionId> List(Store& store);
+  static std::vector<catalog::CollectionId> List(Store& store, Use use = Use::kComparison);
   // Of its bytes, the share that only it keeps on the disk.
   static double OwnShare(Store& store, catalog::CollectionId collection);
   // Nothing may be reading it.
-  static void Remove(Store& store, catalog::CollectionId collection);
+  static void Remove(Store& store, catalog::CollectionId collection, Use use = Use::kComparison);
 
   // Its reader's record of its progress, which is durable on return. None if it is damaged.
   void SetNote(std::string_view note);
   std::optional<std::string> Note() const;
   // Durably leaves only the note, and no entries.
   void ReleaseTables();
+  // Unlinks the tables that hold none of these documents.
+  void KeepOnly(const RangeSet& keys);
 
  private:
   friend class DocumentSource;
@@ -54,9 +67,10 @@ class DurableSnapshot {
 
   // The target's tables, as RocksDB would list them.
   engine::PinnedFamily TablesOf(Prefix target) const;
-  void Link(std::span<const Prefix> targets);
+  void Link(std::span<const Prefix> targets, Use use);
   void WriteList();
-  bool ReadList();
+  void ParseList(std::string_view list);
+  void ForgetOthers(const RangeSet& keys);
 
   const std::shared_ptr<Database> database_;
   engine::Files files_;

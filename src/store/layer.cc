@@ -22,15 +22,22 @@ std::vector<Target> TargetsOf(const Snapshot& snapshot, catalog::CollectionId id
   return targets;
 }
 
+std::optional<Deferral> DeferralOf(const Snapshot& snapshot, catalog::CollectionId id) {
+  const CollectionView* collection = snapshot.FindCollection(id);
+  return collection != nullptr ? collection->layout().deferral : std::nullopt;
+}
+
 }  // namespace
 
 Layer::Layer(const Snapshot& snapshot, catalog::CollectionId collection)
     : database_(snapshot.database_),
       collection_(collection),
-      targets_(TargetsOf(snapshot, collection)) {}
+      targets_(TargetsOf(snapshot, collection)),
+      deferral_(DeferralOf(snapshot, collection)) {}
 
 bool Layer::Fits(const Snapshot& snapshot) const {
-  return database_.lock() == snapshot.database_ && TargetsOf(snapshot, collection_) == targets_;
+  return database_.lock() == snapshot.database_ && TargetsOf(snapshot, collection_) == targets_ &&
+         DeferralOf(snapshot, collection_) == deferral_;
 }
 
 std::string_view Layer::Keep(std::string bytes) {

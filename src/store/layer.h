@@ -86,6 +86,7 @@ class Layer {
   std::weak_ptr<const Database> database_;
   catalog::CollectionId collection_;
   std::vector<Target> targets_;
+  std::optional<Deferral> deferral_;
 
   std::deque<std::string> kept_;
   std::deque<std::string> blocks_;  // None grows past its capacity.

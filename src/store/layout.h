@@ -39,7 +39,8 @@ struct Prefix {
   auto operator<=>(const Prefix&) const = default;
 };
 
-// Where apply sends the changes of a target's entries. A target only moves down this list.
+// Where apply sends the changes of a target's entries. A target or a slice only moves down this
+// list.
 enum class Mode : uint8_t {
   kBuffer,  // To `side`. Only in this mode may files be ingested.
   kDrain,   // To `prefix`, deleting the entry's record in `side`.
@@ -47,6 +48,16 @@ enum class Mode : uint8_t {
 };
 
 enum class TargetKind : uint8_t { kDocuments, kIds, kIndex };
+
+// A large target is merged and drained one slice at a time, so that the drain gets only what was
+// written to a slice during its own merge. The target's mode then holds only for the entry keys in
+// the slice. Lesser keys are direct, and greater ones are buffered in `frozen`.
+struct Slice {
+  std::string begin;
+  std::optional<std::string> end;  // None for the last.
+
+  bool operator==(const Slice&) const = default;
+};
 
 struct Target {
   TargetKind kind = TargetKind::kDocuments;
@@ -58,6 +69,7 @@ struct Target {
   // Changes of the documents from this key of the live copy on are not buffered. It is never
   // stored, so a store that is opened buffers everything.
   std::optional<std::string> skip_from;
+  std::optional<Slice> slice;
 
   bool operator==(const Target&) const = default;
 };
@@ -76,10 +88,29 @@ struct Copy {
   bool Completes(catalog::IndexId index) const;  // Whether it has that index, in direct mode.
 };
 
+// While a member migrates in place, apply sends the changes of documents to a buffer (deferred.h)
+// instead of to the copies. Those then lag behind the log, so no request may read the collection.
+struct Deferral {
+  Prefix buffer;
+  std::string
+      from;  // The changes of lesser _id keys have been replayed, and go to the copies again.
+  int64_t documents = 0;  // When it began.
+  // From Step::ReleaseLive until the switch, the live copy is empty. These are then the prefix that
+  // its documents had, and the sum of their checksums.
+  Prefix released;
+  uint64_t checksums = 0;
+
+  bool replaying() const { return !from.empty(); }
+  bool operator==(const Deferral&) const = default;
+};
+
 struct Layout {
   Copy live;                 // Serves reads.
   std::optional<Copy> next;  // Being built by a migration.
+  std::optional<Deferral> deferral;
 
+  bool released() const { return deferral && deferral->released; }
+  bool Defers(std::string_view id_key) const { return deferral && id_key >= deferral->from; }
   // In either copy.
   const Target* Find(Prefix prefix) const;
   // The indexes that are complete in the live copy and absent from the next, which must exist.

@@ -11,6 +11,11 @@ void Fields(Prefix& prefix, auto&& field) {
   field("id", prefix.id);
 }
 
+void Fields(Slice& slice, auto&& field) {
+  field("begin", slice.begin);
+  field("end", slice.end);
+}
+
 void Fields(Target& target, auto&& field) {
   field("kind", target.kind);
   field("index", target.index);
@@ -18,6 +23,7 @@ void Fields(Target& target, auto&& field) {
   field("mode", target.mode);
   field("side", target.side);
   field("frozen", target.frozen);
+  field("slice", target.slice);
 }
 
 void Fields(Copy& copy, auto&& field) {
@@ -27,9 +33,18 @@ void Fields(Copy& copy, auto&& field) {
   field("maxClusterBytes", copy.max_cluster_bytes);
 }
 
+void Fields(Deferral& deferral, auto&& field) {
+  field("buffer", deferral.buffer);
+  field("from", deferral.from);
+  field("documents", deferral.documents);
+  field("released", deferral.released);
+  field("checksums", deferral.checksums);
+}
+
 void Fields(Layout& layout, auto&& field) {
   field("live", layout.live);
   field("next", layout.next);
+  field("deferral", layout.deferral);
 }
 
 namespace records {

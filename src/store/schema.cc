@@ -106,7 +106,8 @@ void Schema::Put(const std::shared_ptr<const CollectionSchema>& collection) {
     }
   }
   for (const BoundTarget& bound : collection->targets) {
-    if (bound.target.mode == Mode::kBuffer) buffering.Put(bound.target.prefix.id, {});
+    if (bound.target.mode == Mode::kBuffer || bound.target.frozen)
+      buffering.Put(bound.target.prefix.id, {});
     if (!owners.contains(bound.target.prefix.id)) owners.Put(bound.target.prefix.id, definition.id);
   }
   collections.Put(definition.id, collection);
@@ -114,7 +115,7 @@ void Schema::Put(const std::shared_ptr<const CollectionSchema>& collection) {
   const auto complete = [&](const catalog::Index& index) {
     return layout.live.Completes(index.id);
   };
-  if (layout.next || layout.live.format != definition.format ||
+  if (layout.next || layout.deferral || layout.live.format != definition.format ||
       !std::ranges::all_of(definition.indexes, complete)) {
     unfinished.Put(definition.id, {});
   } else {

@@ -40,6 +40,11 @@ Prefix IdsPrefix(const Layout& layout) {
   return layout.live.targets[1].prefix;
 }
 
+[[noreturn]] void FailDeferred(const CollectionView& collection) {
+  Fail(Code::kNotPrimaryOrSecondary, "this member is migrating {} in place, and cannot read it",
+       collection.definition().ns);
+}
+
 }  // namespace
 
 const catalog::Collection& CollectionView::definition() const { return *schema_->definition; }
@@ -50,6 +55,11 @@ std::span<const IndexView> CollectionView::ReadyIndexes() const { return schema_
 bool CollectionView::cluster_multikey() const { return schema_->targets.front().multikey != 0; }
 
 bool CollectionView::FindById(std::string_view id_key, Record& record) const {
+  if (layout().Defers(id_key)) FailDeferred(*this);
+  return FindStored(id_key, record);
+}
+
+bool CollectionView::FindStored(std::string_view id_key, Record& record) const {
   if (format().version == 1) return Fetch(id_key, record);
   const Prefix ids = IdsPrefix(layout());
   if (!snapshot_->Read(ids.family, SectionBase(ids, Section::kData), id_key, record,
@@ -180,7 +190,10 @@ const Garbage& Snapshot::garbage() const { return schema_->garbage; }
 
 const CollectionView* Snapshot::Find(std::string_view ns) const {
   const catalog::Collection* definition = catalog().Find(ns);
-  return definition == nullptr ? nullptr : FindCollection(definition->id);
+  const CollectionView* collection =
+      definition == nullptr ? nullptr : FindCollection(definition->id);
+  if (collection != nullptr && collection->layout().deferral) FailDeferred(*collection);
+  return collection;
 }
 
 const CollectionView* Snapshot::FindCollection(catalog::CollectionId id) const {
@@ -265,6 +278,26 @@ uint64_t Snapshot::TableBoundsBytes() const {
     }
   }
   return bytes;
+}
+
+uint64_t Snapshot::OverlapBytes(Prefix prefix) const {
+  const KeyRange own = KeyRange::Within(PrefixBytes(prefix));
+  const engine::PinnedFamily pinned = database_->Pin(prefix.family);
+  std::vector<std::tuple<std::string_view, bool, uint64_t>> bounds;  // The key, and if it is last.
+  for (const rocksdb::LevelMetaData& level : pinned.tables->levels) {
+    for (const rocksdb::SstFileMetaData& table : level.files) {
+      if (table.largestkey < own.begin || table.smallestkey >= own.end) continue;
+      bounds.emplace_back(table.smallestkey, false, table.size);
+      bounds.emplace_back(table.largestkey, true, table.size);
+    }
+  }
+  std::ranges::sort(bounds);
+  uint64_t open = 0, most = 0;
+  for (const auto& [key, last, bytes] : bounds) {
+    open = last ? open - bytes : open + bytes;
+    most = std::max(most, open);
+  }
+  return most;
 }
 
 std::optional<std::string> Snapshot::JobRecord(std::string_view key) const {

@@ -77,6 +77,8 @@ class CollectionView {
 
   // `id_key` is bson::Key of the `_id`.
   bool FindById(std::string_view id_key, Record& record) const;
+  // The same as the live copy holds it, even if later changes of it are deferred.
+  bool FindStored(std::string_view id_key, Record& record) const;
   bool Fetch(std::string_view doc_key, Record& record, Access access = Access::kCached) const;
   // Makes the fetches of these documents, which follow at once, wait for memory together.
   void Prefetch(std::span<const std::string_view> doc_keys) const;
@@ -147,7 +149,8 @@ class Snapshot {
   // The memory of a branch's own changes, which whoever keeps this view keeps too.
   uint64_t branch_bytes() const;
 
-  // Null if there is no such collection.
+  // Null if there is no such collection. Requests must use this one, which throws a retryable error
+  // if the collection has a Deferral.
   const CollectionView* Find(std::string_view ns) const;
   const CollectionView* FindCollection(catalog::CollectionId id) const;
   // The collection that has this target.
@@ -178,6 +181,8 @@ class Snapshot {
   uint64_t StoredBytes(Prefix prefix, const KeyRange& range = {}) const;
   // Of the first and last key of every table of an index or a side buffer. It copies them all.
   uint64_t TableBoundsBytes() const;
+  // The most that the tables which span any one key of the target take together.
+  uint64_t OverlapBytes(Prefix prefix) const;
   // Entry keys, as CollectionView::SplitPoints.
   std::vector<std::string> SplitPoints(Prefix prefix, const KeyRange& range, size_t parts) const;
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/ranges.h"
 #include "store/batch.h"
 #include "store/step_edits.h"
 
@@ -133,7 +134,27 @@ void Step::BeginDrain(Prefix target) {
   Target& edited = EditTarget(target);
   CHECK(edited.mode == Mode::kBuffer);
   edited.mode = Mode::kDrain;
-  edited.frozen = {};
+  if (!edited.slice || !edited.slice->end) edited.frozen = {};
+}
+
+void Step::BeginSlice(Prefix target, std::optional<std::string> end) {
+  Target& edited = EditTarget(target);
+  if (!edited.slice) {
+    CHECK(!edited.frozen);
+    Freeze(target);
+    edited.slice = Slice{"", std::move(end)};
+    return;
+  }
+  CHECK(edited.mode == Mode::kDrain && edited.slice->end);
+  edited.mode = Mode::kBuffer;
+  edited.side = NewPrefix(Family::kSide);  // Which also makes the next ingest wait for a barrier.
+  edited.slice = Slice{*edited.slice->end, std::move(end)};
+}
+
+void Step::EndSlices(Prefix target) {
+  Target& edited = EditTarget(target);
+  CHECK(edited.mode == Mode::kDrain && edited.slice && !edited.slice->end);
+  edited.slice->begin = "\xff";  // Past every Section.
 }
 
 Step::Drained Step::Drain(Prefix target, std::string_view from, uint64_t max_records,
@@ -165,6 +186,7 @@ void Step::Switch(catalog::CollectionId collection) {
   if (!edited.next) Gone("copy");
   CHECK(IsComplete(*edited.next) && edited.MissingIndexes().empty());
   edited.live = *std::exchange(edited.next, std::nullopt);
+  if (edited.deferral) edited.deferral = Deferral{edited.deferral->buffer, Successor("")};
 }
 
 void Step::AbandonIndex(Prefix target) {
@@ -173,7 +195,10 @@ void Step::AbandonIndex(Prefix target) {
   std::erase_if(edited.live.targets, [&](const Target& each) { return each.prefix == target; });
 }
 
-void Step::AbandonCopy(catalog::CollectionId collection) { Edit(collection).next.reset(); }
+void Step::AbandonCopy(catalog::CollectionId collection) {
+  CHECK(!layout(collection).released());
+  Edit(collection).next.reset();
+}
 
 void Step::Reserve(Prefix prefix) {
   uint32_t& next = edits_->Prefixes(*before_->schema_).next;
@@ -214,7 +239,7 @@ void Step::FollowDefinition(const catalog::Collection& definition, const Collect
     edits_->layouts[definition.id].live = NewCopy(definition.format, Mode::kDirect);
   }
   Layout& edited = Edit(definition.id);
-  if (edited.next) return;
+  if (edited.next || edited.deferral) return;
   const bool empty = before == nullptr || before->count() == 0;
   std::vector<Target>& targets = edited.live.targets;
   const size_t known = targets.size();

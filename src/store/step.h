@@ -70,6 +70,19 @@ class Step {
   // must be complete, and it may lack no index.
   void Switch(catalog::CollectionId collection);
 
+  // A target in slices takes this in place of Freeze, and again after each slice's drain. The slice
+  // reaches from the end of the last one to `end`.
+  void BeginSlice(Prefix target, std::optional<std::string> end);
+  // After the drain of its last slice. Every key is then direct, though it awaits Complete.
+  void EndSlices(Prefix target);
+
+  // The life of a Deferral, in order. Switch comes after ReleaseLive, and both may be left out.
+  void Defer(catalog::CollectionId collection);
+  // Empties the live copy. The caller keeps its documents in some other way.
+  void ReleaseLive(catalog::CollectionId collection, uint64_t checksums);
+  // This step has replayed the changes below `id_key`. With none, it has replayed all.
+  void DeferFrom(catalog::CollectionId collection, std::optional<std::string> id_key);
+
   // Drops an index's target from the live copy, as if it had never begun.
   void AbandonIndex(Prefix target);
   void AbandonCopy(catalog::CollectionId collection);

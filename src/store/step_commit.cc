@@ -20,6 +20,7 @@ std::set<Prefix> PrefixesOf(const Layout& layout) {
   };
   add(layout.live);
   if (layout.next) add(*layout.next);
+  if (layout.deferral) prefixes.insert(layout.deferral->buffer);
   prefixes.erase(Prefix());
   return prefixes;
 }

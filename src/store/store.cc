@@ -1,6 +1,7 @@
 #include "store/store.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <algorithm>
@@ -41,6 +42,12 @@ Position ReadPosition(const Tuning& tuning, const fs::path& checkpoint) {
   if (status.IsNotFound()) return 0;
   Require(status, "read a checkpoint");
   return records::DecodePosition(stored);
+}
+
+// The tables of a released copy do not travel.
+void RequireWhole(const Snapshot& snapshot) {
+  for (const CollectionView& collection : snapshot.unfinished())
+    snapshot.Find(collection.definition().ns);
 }
 
 void RequireBuffering(const Snapshot& snapshot, Prefix prefix) {
@@ -306,6 +313,7 @@ std::shared_ptr<void> Store::PostponeCompactions() {
 Position Store::Checkpoint(const fs::path& directory) {
   rocksdb::Env& env = state_->tuning.env;
   const std::shared_ptr<Database> source = database();
+  RequireWhole(*Current());
   // To link all that the checkpoint's records name, and nothing newer than its tables.
   const auto frozen = source->files().Freeze();
   ++state_->checkpoints;
@@ -320,6 +328,7 @@ Position Store::Checkpoint(const fs::path& directory) {
   const std::unique_ptr<rocksdb::Checkpoint> checkpoint(created);
   // This limit on the size of RocksDB's log keeps it from flushing in the middle of a step.
   Require(checkpoint->CreateCheckpoint(directory, UINT64_MAX), "create " + directory.string());
+  RequireWhole(*Current());
 
   const engine::Files copies(env, directory / kFilesDirectory);
   for (const std::string& name : source->files().List()) {
@@ -359,6 +368,29 @@ void Store::Install(const fs::path& directory) {
 }
 
 void Store::Recheck(const fs::path& file) const { database()->Recheck(file); }
+
+void Store::ReportDamage(const Error& damage) const { database()->ReportDamage(damage); }
+
+uint64_t Store::Fence() {
+  Run([](Step&) {});
+  return Current()->version_->GetSequenceNumber();
+}
+
+bool Store::HasSnapshotsBefore(uint64_t fence) const {
+  uint64_t oldest = 0;
+  CHECK(database()->db().GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &oldest));
+  return oldest < fence;
+}
+
+void Store::FreeBelow(Prefix side, std::string_view key) {
+  CHECK(side.family == Family::kSide);
+  const std::shared_ptr<Database> held = database();
+  const std::string first = PrefixBytes(side), last = first + std::string(key);
+  const rocksdb::Slice begin(first), end(last);
+  Require(rocksdb::DeleteFilesInRange(&held->db(), held->handle(side.family), &begin, &end,
+                                      /*include_end=*/false),
+          "free a side buffer");
+}
 
 void Store::RecheckSideBuffers() const { database()->Recheck(Family::kSide); }
 

@@ -129,6 +129,16 @@ class Store {
   // Likewise for the side buffers, whose damage a read leaves to their jobs.
   void RecheckSideBuffers() const;
 
+  // For a job that has lost data which the store cannot do without.
+  void ReportDamage(const Error& damage) const;
+
+  // Every snapshot that exists now is before the result.
+  uint64_t Fence();
+  bool HasSnapshotsBefore(uint64_t fence) const;
+  // Gives back the tables that hold only keys of a side buffer below `key`. Nothing may read those
+  // again, even after a crash.
+  void FreeBelow(Prefix side, std::string_view key);
+
   // Frees the garbage that no open snapshot can see, and returns whether none is left. A thread of
   // the store's own calls it when there is work, and after a restart.
   bool FreeGarbage();

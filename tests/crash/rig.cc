@@ -77,11 +77,18 @@ Node::~Node() { disk_->SetHook(nullptr); }
 
 void Node::Open() {
   db_.emplace(dir_.path() / "store", disk_->env());
-  runner_.emplace(store(), job::Options{.memory_bytes = 32 << 20,
-                                        .threads = 2,
-                                        .checkpoint_interval = {},
-
-                                        .max_fan_in = 4});
+  job::Options options{
+      .memory_bytes = 32 << 20, .threads = 2, .checkpoint_interval = {}, .max_fan_in = 4};
+  job::Hooks hooks;
+  if (log_.scenario().by_slices) {
+    options.least_sliced_bytes = 0;
+    options.least_piece_bytes = 4 << 10;
+  }
+  if (log_.scenario().in_place) {
+    store().ledger()->SetNeed(runtime::Claim::kSorts, uint64_t{1} << 60);  // Jobs get no room.
+    hooks.standing = [] { return job::Standing{.may_ask = true, .has_turn = true}; };
+  }
+  runner_.emplace(store(), options, hooks);
   db_->applier().OnCatalogChange([this](const auto&) { runner_->Wake(); });
 }
 
@@ -134,10 +141,11 @@ uint64_t Node::FiledSerial() const {
 }
 
 std::vector<catalog::JobId> Node::Done(const store::Snapshot& snapshot) const {
-  const store::CollectionView& collection = *snapshot.Find(kNs);
+  const store::CollectionView& collection = *snapshot.FindCollection(log_.collection());
   const Scenario& scenario = log_.scenario();
   std::vector<catalog::JobId> done;
-  if (scenario.from != scenario.to && collection.format() == scenario.to) {
+  if (scenario.from != scenario.to && collection.format() == scenario.to &&
+      !collection.layout().deferral) {
     done.push_back(log_.jobs().back());
   }
   if (collection.ReadyIndexes().size() == 3) done.push_back(log_.jobs().front());
@@ -209,6 +217,8 @@ void Node::CheckNothingIsLeft() {
   WaitUntil([&] { return store().FreeGarbage(); });
   EXPECT_THAT(store().files().List(), IsEmpty());
   EXPECT_THAT(store::DurableSnapshot::List(store()), IsEmpty());
+  EXPECT_THAT(store::DurableSnapshot::List(store(), store::DurableSnapshot::Use::kReleased),
+              IsEmpty());
   const auto snapshot = db_->Current();
   EXPECT_FALSE(snapshot->ScanJobRecords().Valid());
   const store::CollectionView* collection = snapshot->Find(kNs);

@@ -25,6 +25,8 @@ struct Scenario {
   catalog::Format from;
   catalog::Format to;  // A migration, if it differs.
   bool build = false;  // Of two indexes.
+  bool in_place = false;
+  bool by_slices = false;
 };
 
 const std::vector<Scenario>& Scenarios();

@@ -8,7 +8,7 @@ from known_bugs import known_bug
 from replica_tools import preload
 
 
-@known_bug("KB395", "a lone job begins on a low estimate, and then waits for disk space for good")
+@known_bug("KB390", "a lone job begins on a low estimate, and then waits for disk space for good")
 def test_a_lone_job_that_has_begun_does_not_wait_for_space(make_set):
     members = make_set(1)
     [member] = members.members

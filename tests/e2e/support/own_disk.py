@@ -15,6 +15,8 @@ def own_disk(member, megabytes):
     try:
         yield
     finally:
+        if member.running:
+            member.kill()
         subprocess.run(["umount", "--lazy", member.dir], check=True)
 
 

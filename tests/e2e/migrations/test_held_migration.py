@@ -1,13 +1,11 @@
-"""Open bugs that make a build do its work twice."""
+"""A migration's switch must not make a build do its work twice."""
 
 import time
 
 from job_tools import BY_FIRM, Invoices
-from known_bugs import known_bug
 from replica_tools import preload
 
 
-@known_bug("KB435", "a migration switches while a build waits for disk space, and so restarts it")
 def test_a_build_that_waits_for_space_holds_up_a_migration(make_set):
     members = make_set(1)
     [member] = members.members
@@ -26,6 +24,8 @@ def test_a_build_that_waits_for_space_holds_up_a_migration(make_set):
     members.start()
     migration.limit(0)
     migration.control("resume")
-    for _ in range(600):
+    held = f"held behind job {build.id}"
+    migration.wait(member, lambda job: job.get("note") == held, held)
+    for _ in range(50):
         time.sleep(0.1)
         assert invoices.format_on(member) == 1, build.on(member)

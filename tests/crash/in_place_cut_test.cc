@@ -1,0 +1,110 @@
+// Power cuts and failed writes at every step of a migration in place, and of one by slices.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "rig.h"
+
+namespace underway::crash {
+namespace {
+
+using test::Crash;
+using test::DiskOp;
+
+const catalog::Format kOne;
+const catalog::Format kTwo{2, "firm"};
+
+std::string StepOf(const store::Layout& layout) {
+  if (layout.deferral && layout.deferral->replaying()) return "replay";
+  if (layout.deferral && !layout.released()) return "sum";
+  if (!layout.next) return "none";
+  const store::Target& documents = layout.next->documents();
+  if (documents.slice && documents.slice->end)
+    return documents.slice->begin.empty() ? "first slice" : "later slice";
+  return documents.mode == store::Mode::kDrain ? "compare" : documents.frozen ? "merge" : "scan";
+}
+
+class MigrationCutTest : public testing::TestWithParam<Scenario> {
+ protected:
+  std::vector<test::DiskImage> RecordCuts() {
+    Node node(log_, LoadedDisk(log_));
+    Traffic traffic;
+    std::vector<test::DiskImage> images;
+    std::map<Crash, test::DiskImage> last;
+    const auto cut = [&](Crash crash) {
+      const test::DiskImage image = node.disk().Image(crash);
+      if (std::exchange(last[crash], image) != image) images.push_back(image);
+    };
+    node.disk().SetHook([&, count = 0](DiskOp op, const std::string& path) mutable {
+      traffic.OnDiskOp(op);
+      if (op == DiskOp::kAppend) return false;
+      cut(Crash::kSyncedOnly);
+      const bool own = !path.ends_with(".sst") || path.find("released") != std::string::npos;
+      if (op != DiskOp::kCreate && own)
+        cut(++count % 2 == 0 ? Crash::kNamesAhead : Crash::kProcess);
+      return false;
+    });
+    node.Open();
+    node.StartJobs();
+    traffic.Run(log_, node, [&] { return node.Finished(); });
+    node.FinishAndCheck(log_.last());
+    node.Close();
+    log_.Extend(kEntriesAfterRecovery);
+    return images;
+  }
+
+  static constexpr size_t kEntriesAfterRecovery = 100;
+  Log log_{GetParam()};
+};
+
+INSTANTIATE_TEST_SUITE_P(
+    , MigrationCutTest,
+    testing::Values(Scenario{.name = "InPlace", .from = kOne, .to = kTwo, .in_place = true},
+                    Scenario{.name = "BackInPlace", .from = kTwo, .to = kOne, .in_place = true},
+                    Scenario{.name = "BySlices", .from = kOne, .to = kTwo, .by_slices = true}),
+    testing::PrintToStringParamName());
+
+TEST_P(MigrationCutTest, EveryCutRecoversExactly) {
+  const std::vector<test::DiskImage> all = RecordCuts(), images = Affordable(all);
+  std::vector<std::string> steps(images.size());
+  InParallel(images.size(), [&](size_t i) {
+    Node node(log_, images[i]);
+    node.Open();
+    const Position position = node.store().Current()->position();
+    steps[i] = StepOf(node.store().Current()->FindCollection(log_.collection())->layout());
+    SCOPED_TRACE(steps[i]);
+    node.CheckRuns();
+    node.StartJobs();
+    node.FinishAndCheck(position + kEntriesAfterRecovery);
+  });
+  fmt::print("{} cuts\n", images.size());
+  if (images.size() < all.size()) return;
+  using Steps = std::vector<std::string>;
+  EXPECT_THAT(
+      std::set(steps.begin(), steps.end()),
+      testing::IsSupersetOf(GetParam().in_place ? Steps{"sum", "scan", "merge", "compare", "replay"}
+                                                : Steps{"first slice", "later slice"}));
+}
+
+// As on a disk that is full for a moment. Nothing may be given up, since it cannot be made again.
+TEST_P(MigrationCutTest, FailedWritesOfItsOwnFilesOnlyDelayIt) {
+  Node node(log_, LoadedDisk(log_));
+  Traffic traffic;
+  std::atomic<int> failures = 0;
+  node.disk().SetHook([&, count = 0](DiskOp op, const std::string& path) mutable {
+    traffic.OnDiskOp(op);
+    const bool own = path.ends_with(".run.tmp") || path.find("released") != std::string::npos;
+    if (!own || ++count < 2 * failures) return false;
+    count = 0;
+    return ++failures < 12;
+  });
+  node.Open();
+  node.StartJobs();
+  traffic.Run(log_, node, [&] { return node.Finished(); });
+  node.disk().SetHook(nullptr);
+  node.FinishAndCheck(log_.last());
+  EXPECT_GT(failures, 3);
+}
+
+}  // namespace
+}  // namespace underway::crash

@@ -1,0 +1,247 @@
+#include "job/in_place.h"
+
+#include <filesystem>
+
+#include "effect/patch.h"
+#include "job/replay.h"
+#include "unit/job/fixture.h"
+
+namespace underway::job {
+namespace {
+
+namespace fs = std::filesystem;
+using Way = Work::Way;
+
+// A second store stands for the leader, since the one in place cannot be read to make a write.
+class InPlaceTest : public JobTest {
+ protected:
+  void Load(int count, const catalog::Format& format = kFormat1) {
+    padding_ = 300;
+    Fill(count, format);
+    const catalog::JobId build = StartBuild({Spec("tags", R"({"tags": 1, "note": 1})")});
+    Finish();
+    Commit(build);
+    store().Barrier();
+    id_ = Definition().id;
+  }
+
+  const store::CollectionView& View() { return *(held_ = db_->Current())->FindCollection(id_); }
+
+  // With no old fields, and as a patch if it can be one.
+  effect::Write WriteOf(int id, std::optional<bson::Document> document) {
+    const std::string old = model_.contains(id) ? model_[id] : "";
+    effect::Write write{.kind = !document     ? effect::Kind::kDelete
+                                : old.empty() ? effect::Kind::kInsert
+                                              : effect::Kind::kUpdate,
+                        .old_bytes = static_cast<uint32_t>(old.size())};
+    if (document) write.patch = kept_.emplace_back(effect::MakePatch(old, document->bytes()));
+    document ? void(model_[id] = document->bytes()) : void(model_.erase(id));
+    if (!document) document = bson::Builder().Add("_id", id).Finish();
+    write.document = bson::View(kept_.emplace_back(document->bytes()));
+    patches_ += write.patch.empty() ? 0 : 1;
+    return write;
+  }
+
+  void Write(int writes) {
+    std::vector<std::string> entries;
+    for (int i = 0; i < writes; ++i) {
+      const bool large = random_() % 4 == 0;
+      const int id = large ? 500 * static_cast<int>(random_() % 4)
+                           : static_cast<int>(random_() % id_limit_) - 5;
+      std::optional<bson::Document> document = RandomDocument(id);
+      if (large) {
+        document =
+            bson::Builder().AddAll(*document).Add("scan", std::string(100'000, 'x')).Finish();
+      }
+      if (random_() % 8 == 0 && model_.contains(id)) document.reset();
+      entries.push_back(effect::Encode({.body = effect::Writes{id_, {WriteOf(id, document)}}}));
+    }
+    db_->Apply(entries);
+    kept_.clear();
+  }
+
+  Plan TightPlan() {
+    return MakePlan(*db_->Current(),
+                    {.room = {.bytes = room_, .in_place_bytes = 1 << 30}, .standing = standing_});
+  }
+
+  // One round of what is planned, by a new worker as after a restart. False if there is none.
+  bool Round() {
+    held_.reset();
+    const Plan plan = TightPlan();
+    if (plan.work.empty()) return false;
+    const Work& work = plan.work[0];
+    const Environment env{store(),
+                          options_,
+                          memory_,
+                          throttle_,
+                          progress_,
+                          work.kind == Work::Kind::kMigrate,
+                          work.way != Way::kBeside};
+    if (work.kind == Work::Kind::kDiscard) {
+      Discard(store(), work);
+    } else if (work.way == Way::kReplay) {
+      Replay replay(env, id_);
+      for (int rounds = 0; rounds < 6 && replay.Advance();) ++rounds;
+    } else if (Release release(env, work); work.way == Way::kInPlace && release.Advance()) {
+      if (std::exchange(deferred_, true))
+        while (release.Advance()) Write(2);
+    } else {
+      Builder builder(env, work);
+      builder.Advance();
+      builder.Close();
+    }
+    return true;
+  }
+
+  void RunUntil(const std::function<bool()>& reached) {
+    while (!reached()) {
+      ASSERT_TRUE(Round());
+      Write(6);
+    }
+  }
+
+  void ExpectEnd(const catalog::Format& format, size_t indexes = 1) {
+    while (Round()) Write(6);
+    EXPECT_EQ(Layout().live.format, format);
+    ExpectExact(indexes);
+    EXPECT_THAT(OldTablesLeft(), IsEmpty());
+  }
+
+  std::vector<fs::path> OldTablesLeft() {
+    std::vector<fs::path> tables;
+    std::error_code none;
+    for (const auto& file :
+         fs::recursive_directory_iterator(dir_.path() / "store/generation-1/released", none)) {
+      if (file.path().extension() == ".sst") tables.push_back(file.path());
+    }
+    return tables;
+  }
+
+  bool Deferring() { return View().layout().deferral.has_value(); }
+  bool Released() { return View().layout().released(); }
+  bool Merging() { return View().layout().next && View().layout().next->documents().frozen; }
+  bool Replaying() { return Deferring() && View().layout().deferral->from.size() > 1; }
+
+  catalog::CollectionId id_ = 0;
+  uint64_t room_ = 0;
+  Standing standing_{.may_ask = true, .has_turn = true};
+  bool deferred_ = false;
+  int patches_ = 0;
+  std::deque<std::string> kept_;
+  std::shared_ptr<const store::Snapshot> held_;
+};
+
+TEST_F(InPlaceTest, MigratesBothWaysUnderWritesThatItCannotLookUp) {
+  Load(1500);
+  Write(40);
+  for (const catalog::Format& format : {kFormat2, kFormat1}) {
+    Commit(StartMigration(format));
+    RunUntil([&] { return Merging(); });
+    EXPECT_THAT(OldTablesLeft(), IsEmpty());
+    EXPECT_THROW(db_->Current()->Find(kNs), Error);
+    EXPECT_THROW(store().Checkpoint(dir_.path() / "copy"), Error);
+    patches_ = 0;
+    ExpectEnd(format);
+    EXPECT_GT(patches_, 0);
+  }
+}
+
+TEST_F(InPlaceTest, WaitsForItsTurnAndPrefersToKeepServing) {
+  Load(1500);
+  const catalog::JobId job = StartMigration(kFormat2);
+  standing_ = {.may_ask = true, .wait = "no turn"};
+  EXPECT_THAT(TightPlan().work, IsEmpty());
+  EXPECT_TRUE(TightPlan().unfinished[job].wants_aside);
+  standing_ = {};
+  EXPECT_THAT(TightPlan().unfinished[job].note, HasSubstr("disk space"));
+  standing_ = {.may_ask = true, .has_turn = true};
+  room_ = 1 << 30;
+  EXPECT_EQ(TightPlan().work.at(0).way, Way::kBeside);
+}
+
+TEST_F(InPlaceTest, FreesNoTableWhileAMajorityLackWholeCopies) {
+  Load(1500);
+  StartMigration(kFormat2);
+  RunUntil([&] { return Released(); });
+  standing_.majority_whole = false;
+  EXPECT_FALSE(Round());
+  standing_.majority_whole = true;
+  ExpectEnd(kFormat2);
+}
+
+TEST_F(InPlaceTest, ALostTableIsDamageAndNeverAnEmptyCollection) {
+  Load(1500);
+  StartMigration(kFormat2);
+  RunUntil([&] { return Released(); });
+  fs::remove(OldTablesLeft().at(0));
+  EXPECT_THROW(ExpectEnd(kFormat2), Error);
+  EXPECT_TRUE(Released());
+}
+
+class InPlacePhaseTest : public InPlaceTest, public testing::WithParamInterface<int> {
+ protected:
+  catalog::JobId ReachPhase() {
+    Load(1500);
+    const catalog::JobId job = StartMigration(kFormat2);
+    RunUntil(
+        [&] { return std::array{Deferring(), Released(), Merging(), Replaying()}[GetParam()]; });
+    return job;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, InPlacePhaseTest, testing::Range(0, 4));
+
+TEST_P(InPlacePhaseTest, AnAbortEndsInTheOldFormat) {
+  db_->Change(catalog::AbortJob{ReachPhase()});
+  ExpectEnd(kFormat1);
+}
+
+TEST_P(InPlacePhaseTest, APauseHoldsItOrReturnsItToService) {
+  const catalog::JobId job = ReachPhase();
+  db_->Change(catalog::ControlJob{.job = job, .paused = true});
+  while (Round()) Write(6);
+  EXPECT_EQ(Deferring(), GetParam() != 0);
+  EXPECT_FALSE(IsComplete(*db_->Current(), *db_->Current()->catalog().FindJob(job)));
+  db_->Change(catalog::ControlJob{.job = job, .paused = false});
+  ExpectEnd(kFormat2);
+}
+
+TEST_P(InPlacePhaseTest, IndexesMayBeDroppedAndAdded) {
+  ReachPhase();
+  db_->Change(catalog::DropIndexes{kNs, {"tags"}});
+  db_->Change(catalog::StartBuild{kNs, {Spec("a", R"({"note": 1})"), Spec("b", R"({"firm": 1})")}});
+  db_->Change(catalog::CommitJob{View().definition().indexes.back().job});
+  room_ = 1 << 30;
+  ExpectEnd(kFormat2, 2);
+}
+
+TEST_P(InPlacePhaseTest, ADropLeavesNothing) {
+  ReachPhase();
+  db_->Change(catalog::DropCollection{kNs});
+  while (Round()) {
+  }
+  OldTables::RemoveUnused(store(), {});
+  EXPECT_THAT(OldTablesLeft(), IsEmpty());
+  EXPECT_THAT(store().files().List(), IsEmpty());
+}
+
+TEST_P(InPlacePhaseTest, AMigrationThatRunsOutOfRoomGoesOnInPlace) {
+  options_.least_sliced_bytes = 0;
+  Load(6000, GetParam() % 2 == 0 ? kFormat1 : kFormat2);
+  const catalog::Format format = GetParam() % 2 == 0 ? kFormat2 : kFormat1;
+  Reopen();  // With a warm cache its runs would hold references, and it would begin again.
+  StartMigration(format);
+  room_ = 1 << 30;
+  RunUntil([&] {
+    return progress_.Read().tally.scanned > 0 && View().layout().next &&
+           (GetParam() < 2 || Merging());
+  });
+  const store::Prefix begun = View().layout().next->documents().prefix;
+  room_ = 0;
+  RunUntil([&] { return Released(); });
+  ExpectEnd(format);
+  EXPECT_EQ(Layout().live.documents().prefix, begun);
+}
+
+}  // namespace
+}  // namespace underway::job
