@@ -1,7 +1,8 @@
 """Migrates a set under traffic, on disks that have little room beside their stores.
 
 Each member gets a tmpfs of its own, so it needs root. After the load, that is cut to the store's
-size and the spare room. `underway bench` then migrates to format 2 and back, and checks every answer.
+size and the spare room.
+`underway bench` then migrates to format 2 and back, with all its checks.
 """
 
 import argparse
@@ -60,7 +61,7 @@ def main() -> int:
         for disk in disks:
             disk.mkdir()
             subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=700", "tmpfs", disk], check=True)
-            cleanup.callback(subprocess.run, ["umount", disk], check=True)
+            cleanup.callback(subprocess.run, ["umount", str(disk)], check=True)
         # A short log, as on a disk that was always this full.
         layout = Layout(
             root,
