@@ -3,6 +3,7 @@
 #include <bit>
 #include <span>
 
+#include "base/last_key.h"
 #include "column/format.h"
 #include "column/packing.h"
 
@@ -173,6 +174,7 @@ Column::Column(std::string_view stored, size_t slot_count) : slots(slot_count) {
                                              .type = static_cast<Type>(types.Next())});
     rest = rest.subspan(gap + length);
   }
+  bytes.reserve(bytes.size() + kVectorBytes);
 }
 
 }  // namespace underway::column

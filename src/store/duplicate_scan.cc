@@ -2,18 +2,33 @@
 
 #include <rocksdb/table_properties.h>
 
+#include <bit>
 #include <utility>
 
 #include "engine/table_format.h"
 #include "store/rocks.h"
 
 namespace underway::store {
+namespace {
+
+constexpr uint64_t kLeastVisitsToJudge = 256;
+constexpr uint64_t kSweptBytesPerProbe = 2048;  // Stored bytes, which take about as long.
+constexpr int kSweptKeysPerVisit = 32;
+constexpr int kMostPassedEntries = 1024;  // Then it is quicker to open the files again.
+
+std::string_view IndexKeyOf(DocumentScan& entries) {
+  const uint64_t doc_key_bytes = Reader(entries.document().bytes()).Varint();
+  return entries.key().substr(0, entries.key().size() - doc_key_bytes);
+}
+
+}  // namespace
 
 DuplicateScan::DuplicateScan(const CollectionView& collection, const IndexView& index,
                              KeyRange range, Visit visit)
     : collection_(collection),
       index_(index),
       range_(std::move(range)),
+      visit_(visit),
       unmarked_(collection.snapshot(), index.prefix.family,
                 PrefixBytes(index.prefix) + static_cast<char>(Section::kData), range_,
                 Direction::kForward, Access::kBulk, [this, visit](const auto& table) {
@@ -32,6 +47,8 @@ bool DuplicateScan::MustRead(const rocksdb::TableProperties& table) {
 }
 
 bool DuplicateScan::Next() {
+  if (!sweep_ && visit_ == Visit::kSuspects) SweepIfDense();
+  if (sweep_) return Sweep();
   const auto first = first_keys_.begin();
   if (first != first_keys_.end() && (!unmarked_.Valid() || *first <= unmarked_.index_key())) {
     key_ = std::move(first_keys_.extract(first).value());
@@ -43,6 +60,43 @@ bool DuplicateScan::Next() {
   duplicated_ = HasTwoEntries(unmarked_) || (skipped_ && Probe());
   if (duplicated_ && unmarked_.Valid() && unmarked_.index_key() == key_) {
     unmarked_.Seek(PrefixEnd(key_));
+  }
+  return true;
+}
+
+void DuplicateScan::SweepIfDense() {
+  if (++visited_ < kLeastVisitsToJudge || !std::has_single_bit(visited_)) return;
+  const Snapshot& snapshot = collection_.snapshot();
+  const auto section = static_cast<char>(Section::kData);
+  const std::string next = PrefixEnd(key_);
+  if (next.empty() ||
+      snapshot.StoredBytes(index_.prefix, {section + range_.begin, section + key_}) >
+          visited_ * kSweptBytesPerProbe) {
+    return;
+  }
+  sweep_.emplace(source_.emplace(snapshot, index_.prefix, column::Paths::Whole()),
+                 KeyRange{next, range_.end});
+}
+
+// The files also hold the leftovers of deleted documents, which a probe does not see.
+bool DuplicateScan::Sweep() {
+  DocumentScan& entries = *sweep_;
+  if (!entries.Valid()) return false;
+  bool repeats = false;
+  for (int keys = 0; entries.Valid(); entries.Next()) {
+    const std::string_view key = IndexKeyOf(entries);
+    repeats = SameBytes(key, key_);
+    if (repeats || ++keys > kSweptKeysPerVisit) break;
+    key_.assign(key);
+  }
+  duplicated_ = repeats && Probe();
+  if (!repeats) return true;
+  // A key may have any number of entries.
+  for (int passed = 0; entries.Valid() && IndexKeyOf(entries) == key_; entries.Next()) {
+    if (++passed < kMostPassedEntries) continue;
+    const std::string next = PrefixEnd(key_);
+    sweep_.emplace(*source_, KeyRange{next.empty() ? range_.end : next, range_.end});
+    break;
   }
   return true;
 }

@@ -7,6 +7,9 @@
 // table holds both, so the later one begins its table, and each table's first key is visited too.
 // That holds for a range that was merged twice: where the outputs differ, the drain wrote the
 // entry.
+//
+// Where those keys lie in most blocks, looking each up costs more than reading every entry straight
+// from the files. It then does that, and visits the keys that repeat and a few others.
 #pragma once
 
 #include <optional>
@@ -14,6 +17,7 @@
 #include <string>
 #include <string_view>
 
+#include "store/document_scan.h"
 #include "store/snapshot.h"
 
 namespace underway::store {
@@ -38,16 +42,22 @@ class DuplicateScan {
   bool MustRead(const rocksdb::TableProperties& table);
   bool HasTwoEntries(Cursor& cursor) const;
   bool Probe();
+  void SweepIfDense();
+  bool Sweep();
 
   const CollectionView& collection_;
   const IndexView& index_;
   const KeyRange range_;
+  const Visit visit_;
+  uint64_t visited_ = 0;
   std::string key_;
   bool duplicated_ = false;
   bool skipped_ = false;              // Whether `unmarked_` has passed over any table.
   std::set<std::string> first_keys_;  // Of those tables, still to visit.
   Cursor unmarked_;                   // Sets the two above as it moves.
   std::optional<Cursor> whole_;
+  std::optional<DocumentSource> source_;
+  std::optional<DocumentScan> sweep_;
 };
 
 }  // namespace underway::store

@@ -35,7 +35,9 @@ class Level::Input : public ScanInput {
                                                &Table::smallestkey)};
     from_.assign(bounds.begin);
   }
-  ~Input() override { table_rows.Add(table_rows_); }
+  ~Input() override {
+    if (level_.family_ != Family::kIndexes) table_rows.Add(table_rows_);
+  }
 
   bson::View StoredDocument() override {
     if (group_ != nullptr) {

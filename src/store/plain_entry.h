@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/last_key.h"
 #include "base/short_bytes.h"
 #include "bson/compare.h"
 #include "bson/key_writer.h"
@@ -89,7 +90,7 @@ class PlainEntry {
       place.PrefetchLaterRows();
       usual &= SurvivesKey(value);
       usual &= std::exchange(least_rank, rank + 1) <= rank;
-      at = bson::WriteKey(at, value, fields[i].descending);
+      at = WriteColumnKey(at, value, fields[i].descending);
       ended(i, at - begin);
     }
     if (usual) return WriteRest(begin, at, document_key, {});
@@ -128,6 +129,26 @@ class PlainEntry {
   }
 
  private:
+  // A column's bytes are padded. So a short string needs no branch on its length, which changes
+  // from row to row.
+  [[gnu::always_inline]] static char* WriteColumnKey(char* at, bson::Value value, bool descending) {
+    if (value.is(bson::Type::kString) && !descending) {
+      using Bytes = uint8_t __attribute__((vector_size(kVectorBytes)));
+      static_assert(bson::tag::kEscape == 1 && bson::tag::kEnd == 0);
+      const std::string_view text = value.AsString();
+      const Bytes bytes = Load<Bytes>(text.data()), high_bits = bytes & 0xfe, zeros{};
+      const unsigned special = EqualBytes(reinterpret_cast<const char*>(&high_bits),
+                                          reinterpret_cast<const char*>(&zeros));
+      if (special != 0 &&
+          std::cmp_equal(std::countr_zero(special), text.size())) {  // Its own zero.
+        *at = bson::tag::kString;
+        StoreAt(at + 1, bytes);
+        return at + text.size() + 2;
+      }
+    }
+    return bson::WriteKey(at, value, descending);
+  }
+
   [[gnu::always_inline]] static Sizes WriteRest(const char* begin, char* at,
                                                 std::string_view document_key,
                                                 std::string_view hint) {

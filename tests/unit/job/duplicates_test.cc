@@ -94,6 +94,22 @@ TEST_P(DuplicatesTest, AVerdictVisitsLittleMoreThanWhatChangedSinceTheMergeEvenA
   EXPECT_EQ(Search(Visit::kEveryKey).visited, kDocuments + 20);
 }
 
+TEST_P(DuplicatesTest, AfterManyWritesItReadsEveryEntryAndVisitsFew) {
+  constexpr int kWrites = 3000;
+  options_.checkpoint_interval = std::chrono::hours(1);
+  Begin(5000);
+  while (Advance()) continue;
+  for (int i = 0; i < kWrites; ++i) Put(-1 - i, 2 * i + 1);
+  EXPECT_LT(Search(Visit::kSuspects).visited, kWrites / 3);
+  EXPECT_THAT(Search(Visit::kSuspects).duplicated, IsEmpty());
+  for (int i = 0; i < 1100; ++i) Put(-1 - kWrites - i, 7000);
+  for (int round = 0; round < 2; ++round) {
+    store().Barrier();
+    for (int i = 0; i < 500; ++i) Stir();
+    ExpectEveryDuplicateFound();
+  }
+}
+
 TEST_P(DuplicatesTest, AVerdictsCheckpointIsNoOlderThanTheVerdict) {
   options_.checkpoint_interval = std::chrono::hours(1);
   Begin(2000);
