@@ -219,7 +219,7 @@ TEST_P(PiecesTest, ALongRunOfDeletedKeysInALayerIsLeftToAPool) {
 TEST_P(PiecesTest, NoPieceStaysAfterItsCommitOrItsEnd) {
   const auto stored = [&] {
     const auto snapshot = db_->Current();
-    return Rest({*snapshot, store::Family::kSessions, "t", {}, {}, {}}).size();
+    return Rest({*snapshot, store::Family::kSessions, "t", store::KeyRange(), {}, {}}).size();
   };
   ApplyThroughACommit();
   EXPECT_EQ(stored(), 0);
