@@ -31,9 +31,8 @@ class Auditor:
     def _check_backup(self):
         """The backup counts as one leader read of each collection, made while it was taken."""
         recorder, root = self._recorder, self._recorder.directory / "audit"
-        uri = f"mongodb://{','.join(recorder.hosts)}/?replicaSet={recorder.set_name}"
         start = time.monotonic()
-        taken = underway("backup", root / "backup", "--uri", uri, "--json", check=False)
+        taken = underway("backup", root / "backup", "--uri", recorder.uri, "--json", check=False)
         times = {"start": start, "end": time.monotonic()}
         recorder.note("backup", taken=taken.returncode == 0, said=taken.stderr[:200])
         if taken.returncode == 0:

@@ -13,6 +13,7 @@ from churn_rules import check_churn
 from job_rules import check_outcome, check_progress
 from model import fingerprint, totals
 from record import EXPECTED_CODES, read_record
+from restore_rules import check_restores
 from sheet_rules import Sheets
 from snapshots import check_reads
 from stream_rules import HISTORY_LOST, check_streams
@@ -66,7 +67,7 @@ class History:
             self._replies.append((event["end"], event["position"]))
         if event.get("overtook"):
             self.counts["replies that overtook another on their connection"] += 1
-        if type_ == "read":
+        if type_ in ("read", "restored"):
             self._digest(event)
         self.events[type_].append(event)
 
@@ -170,6 +171,11 @@ class History:
             watch["resumes"] and "sent" in watch for watch in self.events["watch"]
         )
 
+    def _check_restores(self, books):
+        check_restores(self.events["restored"], books, self.report)
+        for restore in self.events["restore"]:
+            self.counts["restores to a time" if restore["made"] else "restores refused"] += 1
+
     def _check_floods(self):
         for wave in self.events["flood"]:
             self.counts["inserts in floods"] += wave["taken"]
@@ -248,6 +254,7 @@ class History:
         books, lists = self._books(), self._lists()
         self._check_reads(books, lists)
         self._check_streams(books, lists)
+        self._check_restores(books)
         self._check_floods()
         self._check_audits()
         self._check_transfers()

@@ -50,6 +50,7 @@ class Recorder:
     def __init__(self, path, hosts, set_name):
         self.hosts = hosts
         self.set_name = set_name
+        self.uri = f"mongodb://{','.join(hosts)}/?replicaSet={set_name}"
         self.directory = path.parent
         self._file = gzip.open(path, "wt", compresslevel=1)
         self._lock = threading.Lock()

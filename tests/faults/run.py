@@ -133,6 +133,8 @@ def run_local(arguments):
 
     def cause_faults(workload, deadline):
         nemesis = Nemesis(members, network, disks, random.Random(arguments.seed), workload)
+        if not (arguments.older or arguments.churn):
+            workload.start_restores()
         if arguments.unaimed:
             workload.start()
             strike_unaimed(nemesis, deadline)
@@ -170,7 +172,7 @@ def main():
         check = [sys.executable, Path(__file__).with_name("check.py"), arguments.dir / RECORD]
         failed |= subprocess.call(check + ["--any-coverage"] * arguments.unaimed) != 0
     if not failed:
-        for directory in arguments.dir.glob("member*/"):
+        for directory in [*arguments.dir.glob("member*/"), *arguments.dir.glob("archive/")]:
             shutil.rmtree(directory)
     sys.stderr.flush()
     os._exit(failed)  # Clients would wait for the members, to end their sessions.

@@ -90,6 +90,12 @@ def check_reads(reads, writes, spans_of, stale_boots, report):
     _check_one_order([read for read in reads if "fits" in read], report)
 
 
+def require_one_snapshot(fits):
+    horizon = max(fit.newest_start() for fit in fits)
+    for fit in fits:
+        fit.at_least(fit.timeline.acknowledged_before(horizon), "one snapshot")
+
+
 def _narrow(read, fits, everyone, session, boots):
     for fit in fits:
         timeline = fit.timeline
@@ -100,9 +106,7 @@ def _narrow(read, fits, everyone, session, boots):
         fit.at_least(session.least(timeline), "session")
         for boot in boots:
             fit.at_least(timeline.acknowledged_before(boot), "stale member")
-    horizon = max(fit.newest_start() for fit in fits)
-    for fit in fits:
-        fit.at_least(fit.timeline.acknowledged_before(horizon), "one snapshot")
+    require_one_snapshot(fits)
     for fit in fits:
         fit.at_least(fit.timeline.least_at(read["position"]), "position")
         fit.at_most(fit.timeline.most_at(read["position"]), "position")

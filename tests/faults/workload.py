@@ -13,6 +13,7 @@ from newcomer import Newcomer
 from operators import Operator
 from pymongo import ReadPreference
 from readers import EVERY_INVOICE, Reader
+from restores import Restores
 from sheets import ROWS, SheetReader, SheetWriter, load_sheet
 from short_builds import ShortBuilds
 from transfers import Transfers, overload
@@ -23,6 +24,7 @@ from writers import BOOKS, Book, Lists, Sender
 APPENDERS = 3
 AUDIT_SECONDS = 90  # An audit pins a snapshot for a minute, and nothing that it shows is freed.
 CONSUMER_REST_SECONDS = 0.2
+RESTORE_SECONDS = 20
 SHEET_READERS = 4
 TRANSFERRERS = 3
 QUICK = {"heartbeatFrequencyMS": 500, "localThresholdMS": 10_000}
@@ -34,7 +36,7 @@ class Workload:
     ):
         """Each collection has about `documents`. Each client sleeps `rest` between requests."""
         self._sheets, self._overloads, self._streams = sheets, overloads, streams
-        self._consumers = []
+        self._consumers, self._restores = [], None
         self.recorder = recorder
         self.watcher = Watcher(recorder)
         self.aim = Aim()
@@ -100,6 +102,10 @@ class Workload:
             self._jobs.repeat(operator.step, 0)
         if self._streams:
             self._start_consumers()
+
+    def start_restores(self):
+        self._restores = Restores(self.recorder, self._rng(), self._collections)
+        self._traffic.repeat(self._restores.step, RESTORE_SECONDS)
 
     def _append(self, client, reader):
         """With a driver that has no options. A follower must then show the client's own write."""
@@ -187,6 +193,8 @@ class Workload:
         self._jobs.stop()
         self._traffic.stop()
         self.check()
+        if self._restores:
+            self._restores.stop()
         end = self._cluster_time()
         self._auditor.step()
         for host, client in self.watcher.clients.items():
