@@ -148,11 +148,12 @@ bson::Document Run(Client& client, const Options& options, const Hooks& hooks) {
       DropIndexIfPresent(client, shared.ns, IndexOf(kind, options));
   }
 
+  Traffic traffic(client, shared, options.traffic,
+                  std::chrono::sys_seconds(std::chrono::seconds(options.start_at)));
+  // Only now, since scripts time themselves by it, and connecting with TLS takes seconds.
   hooks.say(options.traffic.rate == 0
                 ? fmt::format("Starting traffic, flat out on {} sessions", options.traffic.sessions)
                 : fmt::format("Starting traffic at {} operations a second", options.traffic.rate));
-  Traffic traffic(client, shared, options.traffic,
-                  std::chrono::sys_seconds(std::chrono::seconds(options.start_at)));
   const Timeline& timeline = traffic.timeline();
   Supervisor supervisor(traffic, shared.tally, options.files);
   results.started_millis = WallMillis();
