@@ -12,4 +12,4 @@ in turn. Every answer and audit was right.
 
 The peak is 9 to 16% lower in every turn, and 10% in the only quiet one. The budget for the new log was 3%, so it is **missed**, unless the other fixes
 account for most of this. [The history](../design/keeping-old-log.md#what-it-costs) is perhaps a third of it. Describing an update took 3.5% of a profile of bulk
-updates on one member. The rest has not been traced.
+updates on one member. On the network threads, [reads took the same instructions and writes 9% more](../design/cheaper-requests.md).
