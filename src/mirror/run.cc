@@ -234,15 +234,16 @@ class Runner {
 
   void Report() {
     const bool copying = copier_.copying();
+    const bool scanning = copier_.scanning();
     Status status{.copying = copying, .changes = changes_};
     for (const auto& [uuid, collection] : copier_.collections()) {
       status.copying |= !collection.pair.indexed;
-      if (!copier_.scanning()) continue;
+      if (!scanning) continue;
       status.done += copying ? collection.pair.copied : collection.compared;
       status.total += collection.pair.documents;
     }
     status.activity = copying               ? "copying"
-                      : copier_.scanning()  ? "comparing"
+                      : scanning            ? "comparing"
                       : !indexer_.settled() ? "building indexes"
                       : control_.stage == Stage::kComparing
                           ? "waiting to catch up, or for the source's jobs"

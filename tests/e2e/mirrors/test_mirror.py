@@ -342,6 +342,23 @@ def test_a_deposed_mirror_that_wakes_changes_nothing(source, make_set, make_mirr
     assert contents(new.client.shop) == expected
 
 
+def test_mongodb_refuses_the_next_write_of_each_of_a_deposed_mirrors_sessions(
+    make_set, make_mirror
+):
+    source, target = make_set(1), make_set(1, kind=MongoSet)
+    fill(source.client.shop.c, 10)
+    mirror = make_mirror(source, target).start().following()
+    mirror.process.send_signal(signal.SIGSTOP)
+    used = list(target.client.config.transactions.find({"txnNum": {"$gt": 2**40}}))
+    assert len(used) == 9
+    mirror.start().finish()
+    for each in used:
+        with target.new_client() as client, client.start_session() as session, refused(225):
+            session.session_id["id"] = each["_id"]["id"]
+            number = Int64(each["txnNum"] + 100)
+            client.shop.command("insert", "c", documents=[{}], txnNumber=number, session=session)
+
+
 def test_a_number_of_another_type_fails_the_finish_and_is_mended(make_set, make_mirror):
     source, target = make_set(1), make_set(1, kind=MongoSet)
     fill(source.client.shop.c, 100)
