@@ -209,7 +209,11 @@ void AdmitWrite(Call& call) {
 // A change looks names up in this member's snapshot, and may answer from that alone. A deposed
 // leader would deny what its successor has made.
 void AdmitChange(Call& call) {
-  if (call.member().replica().WritableTerm() == 0) throw NotPrimaryError();
+  if (call.member().replica().WritableTerm() == 0) {
+    if (call.request().command->name != "aggregate") throw NotPrimaryError();
+    Fail(Code::kNotWritablePrimary,
+         "not primary: $out and $merge need the read preference primary");
+  }
   call.member().replica().LeaderRead(call.AwaitSuccess(AdmitWrite));
 }
 

@@ -95,7 +95,7 @@ def test_where_a_pipeline_may_not_write(shared_set, db, name):
         db.c.aggregate([{name: "t"}, {"$limit": 1}])
     with db.client.start_session() as session, refused(263):
         session.with_transaction(lambda _: db.c.aggregate([{name: "t"}], session=session))
-    with pytest.raises(PyMongoError, match="not primary"):
+    with pytest.raises(PyMongoError, match="not primary.*read preference"):
         shared_set.followers()[0].client[db.name].c.aggregate([{name: "t"}])
     db.client.admin.command("setWriteBlock", {"name": db.name, "scope": {"db": db.name}})
     with refused(371):
