@@ -9,6 +9,7 @@
 #include "command/audit.h"
 #include "command/client.h"
 #include "command/counters.h"
+#include "command/mirroring.h"
 #include "command/service.h"
 #include "command/transactions.h"
 #include "expr/utf8.h"
@@ -483,7 +484,9 @@ void Call::Measure() const {
   const Clock::duration elapsed = Clock::now() - started_;
   if ((command.kind == Kind::kRead || command.kind == Kind::kWrite) && op_.is_inline()) {
     (command.kind == Kind::kRead ? metrics::read_latency : metrics::write_latency).Record(elapsed);
-    member().writer().NoteSmallRequest(started_ + elapsed);
+    // A mirror's batches need not keep out of the way of its own small requests.
+    if (request_.database != auth::kAdminDatabase && PassOf(request_).empty())
+      member().writer().NoteSmallRequest(started_ + elapsed);
   }
   const bool queries = command.kind == Kind::kRead || command.kind == Kind::kWrite;
   if ((queries || command.name == "getMore") && !op_.is_inline()) long_requests.Record(elapsed);

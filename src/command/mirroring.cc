@@ -160,7 +160,8 @@ void ImportWriteResults(Call& call) {
 std::string_view PassOf(const Request& request) {
   const bson::Value comment = request.comment;
   if (!comment.is(bson::Type::kDocument)) return {};
-  return bson::Optional(comment.AsView(), catalog::kPassInComment, bson::ToString).value_or("");
+  const bson::Value pass = comment.AsView()[catalog::kPassInComment];
+  return pass.is(bson::Type::kString) ? pass.AsString() : "";
 }
 
 void CheckCollectionUuid(Call& call, std::string_view ns) {

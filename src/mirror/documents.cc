@@ -92,7 +92,7 @@ bson::Builder Documents::Find(const Side& side, size_t limit) const {
 }
 
 Documents::Page Documents::Read(Side& side, bson::Builder& find) {
-  bson::Document reply = side.link.Run(ns_.database, find.Finish());
+  bson::Document reply = side.link.Read(ns_.database, find);
   if (&side == &source_) read_time_ = std::max(read_time_, client::OperationTime(reply));
   return Page(std::move(reply));
 }

@@ -74,6 +74,12 @@ void Link::Change(std::string_view database, bson::Builder& command) {
   Run(database, command.Finish());
 }
 
+// The pass tells Underway that it is no application's.
+bson::Document Link::Read(std::string_view database, bson::Builder& command) {
+  if (set_.is_underway) AddPass(pass_, command);
+  return Run(database, command.Finish());
+}
+
 void Link::Drop(const Namespace& ns) {
   bson::Builder command = Command("drop", ns.collection);
   Change(ns.database, command);

@@ -48,6 +48,7 @@ class Link : public client::Client {
   void UsePass(std::string pass, std::function<void(Link&)> check = nullptr);
   // A change of the catalog. It waits for a majority.
   void Change(std::string_view database, bson::Builder& command);
+  bson::Document Read(std::string_view database, bson::Builder& command);
   void Drop(const Namespace& ns);
   // Returns the reply, with any errors of single statements.
   bson::Document WriteEach(std::string_view verb, const Namespace& ns,
