@@ -38,3 +38,9 @@ The same rule makes `unordered_write` safe, since snapshots too are taken only b
   times in seven minutes. Barriers now share one flush at a time (`71c8855`).
 - **Unchanged entries need no side record.** In format 2 a document can move from ahead of a scan to behind it. Its entries in a
   format 1 copy do not change, so neither the scan nor the buffer would have them. A move now buffers all of its entries.
+
+## Inserting in groups
+
+The memtable's tree was a quarter of apply, mostly in waits for memory. Sixteen entries now descend together, a level at a time. Side by side, the tree's share of the samples
+fell by a quarter, but apply as a whole took 7.6 µs a write before and after, in one noisy run. The rest is flat: each document is copied into a batch, a memtable and
+the cache of values, and each write has a session record. The roofline of 1.6 µs would need those three to share one copy, which RocksDB's interface does not allow.

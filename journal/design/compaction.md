@@ -1,0 +1,70 @@
+# Compacting documents
+
+## The problem
+
+A model of 2 TB wrote 10.3 KB for each write, 7.1 of it in compactions, and had 18,500 tables. Every flush and compaction holds up apply for a time that
+grows with that number. A compaction had one thread, and a third of its time was LZ4's search.
+
+## Shapes
+
+`compaction_bench` shrinks documents, memtables and tables alike, and runs the load generator's writes on RocksDB. Bytes are those of flushes and compactions for each
+write, at full scale. Each row is one run, in its last rounds; counts do not depend on the machine. Rows marked * were cut off at 200 s, before they had settled, and are too low. This model runs longer than the first one, and its tiny tables have more overhead.
+
+| 1.2 billion documents of 1,670 bytes, half inserts | Bytes | Times the live size | Tables |
+|---|--:|--:|--:|
+| RocksDB's levels, 10 times apart, as in 0.5.2 | 10,500 to 11,200 | 1.12 | 11,000 |
+| Levels 4 times apart * | 7,700 | 1.13 | 5,900, and rising |
+| Levels, with tables of 1 GB | 13,500 to 15,600 | 1.11 | 2,500 |
+| Universal compaction, incremental * | Did not finish a round | | |
+| Documents in blob files * | 3,000 | 1.44, and rising | 1,500 |
+| Changes as merge operands * | 2,400 | 1.03 | 12,800, and rising |
+| Our own picker, merging a run with the next whenever that is small enough (`ec33990`) | 9,000 to 9,300 | 1.14 | 2,300 |
+| **The same, carrying runs down as a counter does** (`d99ebee`; a model twice as large) | 8,300 to 9,100 | 1.22 | 2,900 |
+
+| 12 million of 1,000 bytes, as many deletes as inserts | Bytes | Times the live size | Tables read for a document |
+|---|--:|--:|--:|
+| RocksDB's levels | 2,010 | 1.20 | 1.05 |
+| Levels 4 times apart | 1,770 | 1.42 | 1.05 |
+| A base level of 4 GB | 2,120 | 1.48 | 1.05 |
+| Changes as merge operands | 570 | 1.08 | 1.52 |
+| **Our own picker** | 1,580 | 1.31 | 1.05 |
+
+Larger tables alone double the bytes, so RocksDB's picker cannot have both few tables and few bytes. Ours (`engine/compaction_picker.h`) cuts every run at the
+boundaries of the last level's tables, puts a new run on a free level, merges several levels at once, and merges into the last level only the range with the most
+above it. Much of its gain is bought with space: with the 11% of old versions that levels keep, a simulation of it did no better than they do at 12 million. It
+falls back to a tenth when the disk is short.
+
+At 4 million invoices it merges level 0 with everything, and writes 1,150 bytes where levels wrote 930. The store is then 1.4 times its live size and not 1.7, and has
+one run beneath level 0, so a build reads fewer rows. That was chosen for the build.
+
+**More levels are the cheapest next gain.** In a simulation of the picker at 1.2 billion (`tests/unit/engine/model_levels.h`), fourteen levels rewrote 3.0 documents for each
+write, where seven rewrote 5.9, with 6,900 tables. Release 0.5.2 could not open such a store, so it must wait for a set version, and the last level must be moved.
+
+**Only the two that take documents out of compactions reach 4 KB with the log**, and neither was built beyond the model. RocksDB's blob files freed nothing in
+these runs, with their collector on or off, so their figure leaves out a debt; and column files are made from the documents that a compaction passes. Changes
+as operands write the least by far, and would halve the log too. They cost half a disk read more for each cold read, and every scan of columns would have to
+apply them. That is the design to try next.
+
+## Wrong guesses
+
+- More waiting space would pay in proportion. From 25% to 60% it saved 7%: the first merge of level 0 costs as much whatever follows.
+- More levels would help at any size. At 50 million documents, sixteen did no better than seven.
+- A large merge can go ahead a level at a time, so that level 0 need not wait for it. That rewrote 23% more, so it gets several threads instead.
+- Small merges into the last level are as good as large ones. Limited to 8 ranges, they rewrote 15% more, at their edges.
+
+## Compression
+
+Nanoseconds for each byte and the share that is left, for blocks of eight invoices, on a busy 2.1 GHz Xeon:
+
+| | ns | Size |
+|---|--:|--:|
+| LZ4 | 3.9 | 0.71 |
+| **LZ4's format, matched by fields** | 1.05 | 0.73 |
+| That, and then Huffman codes | 4.0 | 0.58 |
+| zstd at level 1 | 8.7 | 0.50 |
+
+Members are short of cores before they are short of bandwidth, so tables take the cheapest. This RocksDB accepts no compressor, so the linker redirects its call.
+
+The log uses zstd, but that costs as much as applying the entry. So it compresses only for as long as syncs have taken beyond 1 ms and 5 ns a byte. On a
+shared disk that took the log from 1,490 bytes a write to 850; in memory it never runs. Limits on the log count bytes before
+compression, since they stand for time and work. The history renames a segment that is already dense.
