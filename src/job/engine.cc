@@ -370,7 +370,9 @@ class Engine::Parts {
             tally.scanned + tally.rewritten + tally.merged + tally.drained + tally.compared;
       }
       if (local.begun) progress.percent = 1 + static_cast<int>(local.reading.tally.Percent());
-      progress.complete = IsComplete(snapshot, job) && !local.unsettled;
+      // Under a deferral the indexes lag behind the log, so they prove nothing.
+      const bool readable = collection == nullptr || !collection->layout().deferral;
+      progress.complete = readable && IsComplete(snapshot, job) && !local.unsettled;
       if (!progress.complete) continue;
       try {
         progress.objection = FindUnindexable(snapshot, job);

@@ -18,23 +18,33 @@ constexpr size_t kLeastVoters = 3;
 
 bool StepAside::Update(const replica::Status& status, int set_version, bool wanted) {
   const std::set<MemberId> holders = store_.Current()->catalog().aside;
-  size_t voters = 0, serving = 0, whole = 0;
+  size_t voters = 0, serving = 0, whole = 0, electable = 0, serving_electable = 0;
+  bool votes = true;
   for (const replica::MemberStatus& member : status.members) {
     voters += member.voter ? 1 : 0;
-    if (!member.voter || member.id == status.self || holders.contains(member.id)) continue;
-    const bool serves = member.state == State::kPrimary || member.state == State::kSecondary;
-    serving += member.reachable && serves ? 1 : 0;
+    if (member.id == status.self) votes = member.voter;
+    if (!member.voter || member.id == status.self) continue;
+    const bool may_lead = member.placement.priority > 0;
+    electable += may_lead ? 1 : 0;
+    // Of two that hold turns, the first by name may go while the other still serves.
+    const bool holds = holders.contains(member.id);
+    const bool serves =
+        member.reachable && (member.state == State::kPrimary || member.state == State::kSecondary);
+    serving_electable += serves && may_lead && (!holds || member.id > status.self) ? 1 : 0;
+    if (holds) continue;
+    serving += serves ? 1 : 0;
     whole += member.reachable && member.state == State::kCopying ? 0 : 1;
   }
   const bool led = !status.leader.empty() && status.leader != status.self;
   // A member that has just started may not know the others yet.
-  const bool too_few = voters != 0 && voters < kLeastVoters;
+  const bool too_few = votes && voters != 0 && (voters < kLeastVoters || electable == 0);
   Standing next{.new_layouts = set_version >= kSetVersion7,
-                .may_ask = voters >= kLeastVoters && set_version >= kSetVersion7,
-                .has_turn = !too_few && holders.contains(status.self),
+                .may_ask = voters != 0 && !too_few && set_version >= kSetVersion7,
+                .has_turn = !too_few && (!votes || holders.contains(status.self)),
                 // Without a leader, the copies may be waiting for this member.
                 .majority_whole = too_few || !led || 2 * whole > voters};
-  const bool spared = 2 * serving > voters;
+  // One must lead, and where the set has another, that one must be able to take over.
+  const bool spared = 2 * serving > voters && serving_electable >= std::min<size_t>(electable, 2);
   next.aside = DefersWrites(*store_.Current()) || (wanted && next.has_turn && spared);
   if (!next.aside || status.state == State::kPrimary) aside_since_ = std::nullopt;
   if (!next.has_turn || !spared) {

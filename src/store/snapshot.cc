@@ -99,10 +99,12 @@ void CollectionView::Prefetch(std::span<const std::string_view> doc_keys) const 
 
 Cursor CollectionView::ScanDocuments(const KeyRange& range, Direction direction,
                                      Access access) const {
+  if (layout().released()) FailDeferred(*this);
   return ScanData(*snapshot_, layout().live.documents().prefix, range, direction, access);
 }
 
 Cursor CollectionView::ScanIds(const KeyRange& range, Direction direction) const {
+  if (layout().deferral) FailDeferred(*this);
   return ScanData(*snapshot_, IdsPrefix(layout()), range, direction, Access::kCached);
 }
 
@@ -122,10 +124,12 @@ const IndexView* CollectionView::CompleteIndex(catalog::IndexId id) const {
 
 Cursor CollectionView::ScanIndex(const IndexView& index, const KeyRange& range, Direction direction,
                                  Access access) const {
+  if (layout().deferral) FailDeferred(*this);
   return ScanData(*snapshot_, index.prefix, range, direction, access);
 }
 
 Cursor CollectionView::ScanUnindexable(const IndexView& index) const {
+  if (layout().deferral) FailDeferred(*this);
   const std::string base = SectionBase(index.prefix, Section::kUnindexable);
   return {*snapshot_, index.prefix.family, base, {}, Direction::kForward, Access::kCached};
 }

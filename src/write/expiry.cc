@@ -91,8 +91,9 @@ class Expiry {
                                      const catalog::Index& index, const std::string& from) {
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     const store::CollectionView* collection = snapshot->FindCollection(definition.id);
-    const store::IndexView* view =
-        collection != nullptr ? collection->CompleteIndex(index.id) : nullptr;
+    const store::IndexView* view = collection != nullptr && !collection->layout().deferral
+                                       ? collection->CompleteIndex(index.id)
+                                       : nullptr;
     const replica::MajorityClock& clock = replica_.clock();
     const Blocks blocks(snapshot->catalog(), definition.ns);
     if (view == nullptr || !clock.known() || blocks.CoverAll()) return {};

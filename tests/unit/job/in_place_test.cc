@@ -140,6 +140,10 @@ TEST_F(InPlaceTest, MigratesBothWaysUnderWritesThatItCannotLookUp) {
     RunUntil([&] { return Merging(); });
     EXPECT_THAT(OldTablesLeft(), IsEmpty());
     EXPECT_THROW(db_->Current()->Find(kNs), Error);
+    const store::CollectionView& released = View();
+    EXPECT_THROW(released.ScanIndex(released.ReadyIndexes()[0]), Error);
+    EXPECT_THROW(released.ScanUnindexable(released.ReadyIndexes()[0]), Error);
+    EXPECT_THROW(released.ScanDocuments(), Error);
     EXPECT_THROW(store().Checkpoint(dir_.path() / "copy"), Error);
     patches_ = 0;
     ExpectEnd(format);
@@ -184,8 +188,9 @@ class InPlacePhaseTest : public InPlaceTest, public testing::WithParamInterface<
   catalog::JobId ReachPhase() {
     Load(1500);
     const catalog::JobId job = StartMigration(kFormat2);
-    RunUntil(
-        [&] { return std::array{Deferring(), Released(), Merging(), Replaying()}[GetParam()]; });
+    RunUntil([&] {
+      return std::array{Deferring(), Released(), Merging(), Replaying()}[GetParam()];
+    });
     return job;
   }
 };
