@@ -11,7 +11,8 @@ namespace underway::job {
 namespace {
 
 // Each slice costs a flush, and its workers end unevenly. So they grow until one takes this long.
-constexpr std::chrono::milliseconds kLeastSliceTime{700};
+constexpr std::chrono::milliseconds kLeastSliceTime{1500};
+constexpr size_t kMostSlices = 10;
 
 }  // namespace
 
@@ -52,8 +53,9 @@ void Builder::NextSlice() {
   const Clock::time_point now = Clock::now();
   const bool quick = now - std::exchange(slice_began_, now) <
                      std::min(kLeastSliceTime, env_.options.checkpoint_interval);
-  slice_pieces_ = std::max(env_.Threads(), quick ? 2 * slice_pieces_ : slice_pieces_);
   const std::vector<std::string>& cuts = pass_->cuts();
+  slice_pieces_ = std::max(
+      {env_.Threads(), cuts.size() / kMostSlices, quick ? 2 * slice_pieces_ : slice_pieces_});
   const size_t last = std::ranges::upper_bound(cuts, state_.merge_left.ranges().front().begin) -
                       cuts.begin() + slice_pieces_ - 1;
   const std::string end = last < cuts.size() ? cuts[last] : AllSlots().end;

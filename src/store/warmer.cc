@@ -10,12 +10,15 @@ constexpr size_t kBucketsPerPart = 16;
 
 }  // namespace
 
-Warmer::Warmer(std::shared_ptr<const Snapshot> snapshot, const CollectionView& collection)
+Warmer::Warmer(std::shared_ptr<const Snapshot> snapshot, const CollectionView& collection,
+               size_t share, size_t shares)
     : snapshot_(std::move(snapshot)), collection_(collection) {
   for (const Target& target : collection_.layout().next->targets) {
     cursors_.push_back(snapshot_->Scan(target.prefix, {}, Access::kCached));
   }
   engine::ValueCache& cache = snapshot_->database_->values();
+  bucket_ = cache.bucket_count() * share / shares;
+  end_bucket_ = cache.bucket_count() * (share + 1) / shares;
   room_for_ids_ = cache.Count({}) < cache.most_items() / 2;
 }
 
@@ -48,8 +51,7 @@ bool Warmer::Next(Renaming renaming, const std::function<void(bson::View)>& visi
   const std::string ids_base = next.format.version == 2 ? base(next.targets[1]) : "";
   const std::string new_base = base(next.documents());
   const Epoch epoch = snapshot_->epoch_;
-  const size_t first =
-      std::exchange(bucket_, std::min(bucket_ + kBucketsPerPart, cache.bucket_count()));
+  const size_t first = std::exchange(bucket_, std::min(bucket_ + kBucketsPerPart, end_bucket_));
   // These wait for the end of the part, so that misses of the processor's cache overlap.
   struct Id {
     std::string key, cluster_key;
@@ -70,7 +72,7 @@ bool Warmer::Next(Renaming renaming, const std::function<void(bson::View)>& visi
         return std::string_view(new_key.assign(new_base).append(key_.bytes()));
       });
   for (const Id& id : ids) cache.Offer(id.key, epoch, id.cluster_key, id.read);
-  return bucket_ < cache.bucket_count();
+  return bucket_ < end_bucket_;
 }
 
 }  // namespace underway::store

@@ -17,8 +17,10 @@ namespace underway::store {
 
 class Warmer {
  public:
-  // The collection must have a next copy with nothing left to drain.
-  Warmer(std::shared_ptr<const Snapshot> snapshot, const CollectionView& collection);
+  // The collection must have a next copy with nothing left to drain. It takes one of `shares` of
+  // the cache.
+  Warmer(std::shared_ptr<const Snapshot> snapshot, const CollectionView& collection, size_t share,
+         size_t shares);
 
   // Each takes the next part of the cache, and returns whether there is more.
 
@@ -37,7 +39,7 @@ class Warmer {
   const CollectionView& collection_;
   // Format 2 has a second item for each document, which is cheaper to miss than the document.
   bool room_for_ids_;
-  size_t bucket_ = 0;
+  size_t bucket_ = 0, end_bucket_ = 0;
   DocumentKey key_;
   Entries entries_;
   std::vector<Cursor> cursors_;  // By target of the next copy.
