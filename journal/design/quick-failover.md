@@ -32,3 +32,13 @@ directory's lock for a moment. The sentinel shares the memory instead, so the me
 
 One round of confirmation was in flight at a time, so a read across zones waited 1.6 round trips on average. A read that has queued for 2 ms now gets its own round. Within a zone
 rounds end sooner than that, and stay shared.
+
+## What is left
+
+At 240,000 operations a second, five kills of six paused the load generator's writes for 64 to 87 ms, and one for 564 ms. In that one the killed process itself took 0.6 s to end. The cause is not known.
+A guess is that the kernel freed a job's large deleted files before it reached the sockets.
+
+A rolling restart that is over in 3 s costs Node.js 505 ms, its least time between checks of a member that it has lost. The leader could put off its stop until a successor has been up for 12 s. That was not built, since
+a container's usual grace is 10 s.
+
+The member that is next in line repeats the reads behind updates. What that gains on data larger than memory has not been measured.

@@ -204,6 +204,7 @@ bool Leader::Tick() {
   const auto electable = [&](const Peer* voter) {
     return voter->live() && FitnessOf(*voter).electable;
   };
+  serves_ |= node_.electable();
   if (!serves_ && now - elected_at_ > node_.limits().quorum_ticks &&
       std::ranges::none_of(voters_, electable)) {
     return false;

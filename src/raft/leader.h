@@ -156,7 +156,7 @@ class Leader {
   const uint64_t elected_at_;
   uint64_t committed_at_ = elected_at_;  // Or when it last had nothing to commit.
   uint64_t troubled_at_ = elected_at_;
-  const bool serves_;
+  bool serves_;
   Position term_start_ = 0;
   Position own_verify_position_ = 0;
   Position last_verify_ = 0;         // Of any member, from set version 6 on.
