@@ -70,6 +70,8 @@ The lists below say what each design note decided.
 ## Keeping jobs out of requests' way
 
 - [Pacing a job](design/job-pacing.md): One scheduler shares the cores and the disk between requests, upkeep and jobs.
+- [Placing threads, and floors](design/placement-and-floors.md): Network threads are pinned where a member owns its cores, and idle work makes up its arrears.
+- [Ending a build](design/drain-and-verdict.md): A large side buffer is merged into tables, and the verdict sweeps an index that has changed throughout.
 - [One ledger of disk space](design/disk-ledger.md): Every use of the disk has a line in one order, and the first three have a preallocated reserve.
 - [Finding what a disk can move](design/disk-capacity.md): A disk's capacity is what it moves between the ends of two stalls, in both bytes and operations.
 - [A job on a disk that the log shares](design/sync-feedback.md): A job slows down when the log's syncs take longer than they do without it.

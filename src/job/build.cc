@@ -18,6 +18,9 @@ namespace {
 // Each leaves its tables one level higher. And it must halve what is left, or writes are outpacing
 // it.
 constexpr size_t kMostCatchUps = 3;
+// What a first round must have scanned to go on without a checkpoint.
+constexpr double kShareToGoOn = 0.55;
+constexpr double kLeastToGoOn = 100'000;
 
 }  // namespace
 
@@ -132,6 +135,14 @@ void Builder::Scan() {
   RangeSet left = reach;
   source_.hold = MayHoldRuns();
   ScanRound(env_, source_, files_, *scan_cuts_, speed_, buffers_, left, state_.runs);
+  // Saving takes two flushes, which on a busy member last longer than the rest of such a scan.
+  const auto scanned = static_cast<double>(env_.progress.Read().tally.scanned);
+  if (source_.hold && !mark_ && !left.empty() && !env_.throttle.interrupted() &&
+      env_.throttle.rate() == 0 &&
+      scanned >=
+          std::max(kLeastToGoOn, kShareToGoOn * static_cast<double>(state_.tally.documents))) {
+    ScanRound(env_, source_, files_, *scan_cuts_, speed_, buffers_, left, state_.runs);
+  }
   state_.scan_left.Remove(reach);
   state_.scan_left.Add(left);
   if (state_.scan_left.empty()) pinned_.reset();

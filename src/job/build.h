@@ -10,7 +10,7 @@
 // If much was written during the merge, the job catches up: it freezes the side buffer again, and
 // merges that into tables above the first. So the drain, which has one thread, gets only the rest.
 //
-// A build whose scan ends within its first round holds its runs in memory. Its checkpoints list
+// A build whose scan ends within about a round holds its runs in memory. Its checkpoints list
 // their documents as still to scan, so a crash costs that one round more. If each later phase
 // ends within a round too, it causes no flush at all: see store/finished_indexes.h.
 //

@@ -55,7 +55,9 @@ void Builder::SaveIfOverdue() {
   if (!std::exchange(worked_, true) && saver_.saved()) env_.progress.Checkpointed();
   const auto overdue = [&] {
     const runtime::Seconds age(env_.progress.Read().checkpoint_age_seconds.value_or(0));
-    return age > env_.options.checkpoint_interval + kSaveTime;
+    // A build that has not flushed yet will probably end without, so it has no save to allow for.
+    const runtime::Seconds round = env_.options.checkpoint_interval;
+    return age > round + (unflushed_ ? std::max(round, kSaveTime) : kSaveTime);
   };
   if (overdue()) saver_.Wait();
   if (!overdue()) return;

@@ -10,11 +10,12 @@
 namespace underway::job {
 namespace {
 
-// Apply waits for each step, so one should take well under a millisecond.
+// Apply waits for each step, so one should take under a millisecond.
 constexpr int64_t kStepRecords = 256;
-constexpr uint64_t kStepBytes = 128 << 10;
+constexpr uint64_t kStepBytes = 64 << 10;
 // Steps and batches take turns. When batches are long, steps grow to keep a fifth of the time.
 constexpr int kWaitPerStep = 4;
+constexpr int64_t kUsualScale = 2;  // A round's first step finds the caches cold.
 constexpr int64_t kMostScale = 128;
 constexpr uint64_t kMostCounted = 10'000'000;  // About two seconds' worth.
 // Of the interval. A round's flush may wait for that of the last, and both carry requests' writes.
@@ -66,7 +67,7 @@ void DrainRound(const Environment& env, std::span<const store::Target> targets, 
       drained = step.Drain(targets[slot].prefix, from, records, scale * kStepBytes);
     });
     const bool starved = (Clock::now() - began) * kWaitPerStep < began - asked;
-    scale = std::clamp<int64_t>(starved ? 2 * scale : scale / 2, 1, kMostScale);
+    scale = std::clamp<int64_t>(starved ? 2 * scale : scale / 2, kUsualScale, kMostScale);
 
     left.Remove({range.begin, drained.next ? range.begin[0] + *drained.next : SlotRange(slot).end});
     env.progress.Add(&Tally::drained, drained.records);

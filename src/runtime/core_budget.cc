@@ -37,6 +37,11 @@ constexpr Seconds kUseMemory{0.05};
 constexpr double kLeastShare = 0.25;
 constexpr double kMostPressure = 8;
 
+// Then it probably waits for a flush, or has just put one off. That flush gets its share.
+bool JobPauses(Seconds lately_run, double use) {
+  return lately_run > Seconds::zero() && use <= kFloorInSprint;
+}
+
 }  // namespace
 
 void CoreBudget::SetCeiling(const Machine& machine) {
@@ -76,6 +81,9 @@ double CoreBudget::floor(Priority priority) const {
   if (priority == Priority::kJob) return kJobFloor * cores_;
   if (hurried_)
     return (priority == Priority::kFlush ? kHurriedFlushFloor : kHurriedUpkeepFloor) * cores_;
+  if (priority == Priority::kFlush && JobPauses(job_time_, use(Priority::kJob))) {
+    return (kUpkeepFloor + kJobFloor) * cores_;
+  }
   return (JobSprints() ? kFloorInSprint : kUpkeepFloor) * cores_;
 }
 
@@ -87,9 +95,10 @@ double CoreBudget::rate(Priority priority) const {
   if (accounts_[static_cast<size_t>(priority)].repaying) return Arrears::kRepayingPace * least;
   const double jobs_want = kJobLead * use(Priority::kJob);
   if (priority == Priority::kFlush) {
+    const double room =
+        JobPauses(job_time_, use(Priority::kJob)) ? headroom : kFlushHeadroom * requests_use_;
     const double usual =
-        std::max(idling_ ? kIdlingLead * spare : spare - kFlushHeadroom * requests_use_,
-                 kFlushFloor * cores_);
+        std::max(idling_ ? kIdlingLead * spare : spare - room, kFlushFloor * cores_);
     return JobSprints() ? std::max(std::min(usual, spare - jobs_want), least) : usual;
   }
   const double left = spare - use(Priority::kUrgentUpkeep) - use(Priority::kFlush);

@@ -106,6 +106,15 @@ TEST_F(CorePolicyTest, AShortJobComesBeforeAFlushButASeriesOfThemDoesNot) {
   EXPECT_GT(Run(1s, 1, 4).jobs, 0.85);
 }
 
+TEST_F(CorePolicyTest, AFlushGetsTheShareOfAJobThatWaits) {
+  upkeep_ = Priority::kFlush;
+  requests_ = 2.5;
+  Run(3s, 1, 4);
+  EXPECT_GT(Run(3s, 1, 0).upkeep, 0.9);
+  Run(4s, 1, 0);
+  EXPECT_NEAR(Run(3s, 1, 0).upkeep, 0.5, 0.05);
+}
+
 TEST_F(CorePolicyTest, OnFullCoresBothKeepTheirFloors) {
   requests_ = 4;
   Run(2s, 2, 4);
