@@ -49,12 +49,14 @@ bool Succession::MayWin(const MemberId& rival, const std::vector<MemberId>& line
 bool Succession::IsOwnTurn() const {
   if (leader_.empty()) return true;
   const std::vector<MemberId> line = Line();
+  // The leader's line allows for all that the leader has been told.
+  const bool goes_last = line_.empty() ? node_.defers() : node_.replays();
   uint64_t turn_at = lost_at_;
   for (const MemberId& rival : line) {
     if (rival == node_.self()) {
-      if (!node_.defers()) break;  // Otherwise it goes last, which the leader may not have known.
+      if (!goes_last) break;
     } else if (MayWin(rival, line)) {
-      turn_at += node_.defers() ? 2 * kTurnTicks : kTurnTicks;
+      turn_at += goes_last ? 2 * kTurnTicks : kTurnTicks;
     }
   }
   return node_.now >= turn_at;

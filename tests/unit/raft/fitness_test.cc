@@ -76,6 +76,12 @@ TEST_F(FitnessTest, AKilledLeaderIsReplacedInOneTermAndNoTime) {
   } while (std::ranges::next_permutation(order).found);
 }
 
+TEST_F(FitnessTest, MembersThatHaveAllYieldedDoNotWaitForOneAnother) {
+  for (const char name : {'b', 'c', 'd', 'e'}) LetFail(name);
+  Kill('a', "bcde");
+  EXPECT_NE(Leader(), 0);
+}
+
 TEST_F(FitnessTest, ASuccessorThatDiedTooCostsOneTurn) {
   Stop("b");
   Kill('a', "cde");
