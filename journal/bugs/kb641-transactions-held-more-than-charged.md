@@ -6,10 +6,9 @@
 
 **Cause.** A transaction was charged for the bytes that it wrote to its branch, but not for the branch's items or the unused part of its blocks.
 
-**Fix.** It is charged for the branch's own count, if that is more. That count is used only up to 64 MiB, so that the largest transaction still fits. The finder's script now reaches 400 MiB, in one run. The allocator's overhead is still not counted.
+**Fix.** It is charged for twice the branch's own count, if that is more. That is used only up to 64 MiB, so that the largest transaction still fits. A first fix
+charged the count once, which left out the allocator's overhead, and memory still grew by 350 MiB. It now grows by 180 and 188 MiB, by 200 with documents of 70 KB, and by 232 with 200 tiny documents each.
 
-**Test.** `WriteMemoryTest.ATransactionIsChargedForAllThatItsBranchHolds`.
+**Tests.** `WriteMemoryTest.ATransactionIsChargedForAllThatItsBranchHolds` and `tests/e2e/limits/test_transaction_memory.py`.
 
-**Cost.** The limit is reached sooner: by 1,552 such transactions, where it was 3,714.
-
-`tests/known/test_little_room.py` shows what remains.
+**Cost.** The limit is reached sooner: by 883 such transactions, where it was 3,714.

@@ -55,7 +55,8 @@ class Transaction {
 
   // About its memory, with that of its locks.
   size_t bytes() const {
-    const size_t measured = branch_ ? std::min(branch_->bytes(), kMaxMeasuredBytes) : 0;
+    const size_t measured =
+        branch_ ? std::min(kBranchFactor * branch_->bytes(), kMaxMeasuredBytes) : 0;
     return size_.old_bytes + size_.new_bytes + std::max(branch_bytes_, measured) +
            size_.documents * kDocumentOverheadBytes + size_.key_bytes * kKeyCopies +
            (KeepsDetails() ? detail_bytes_ : 0);
@@ -65,6 +66,8 @@ class Transaction {
   // Of a document's places in `writes_`, in the branch and among the locks, each with its key.
   static constexpr size_t kDocumentOverheadBytes = 600;
   static constexpr size_t kKeyCopies = 4;
+  // For the allocator's rounding, and the gaps that requests leave among long-lived blocks.
+  static constexpr size_t kBranchFactor = 2;
   // A larger branch is charged for what was written, so that the largest transaction still fits.
   static constexpr size_t kMaxMeasuredBytes = kMaxWrittenBytes / 2;
 

@@ -4,11 +4,11 @@ import re
 from pathlib import Path
 
 import pytest
-from known_bugs import known_bug
+from harness import BINARY
 from pymongo.errors import OperationFailure
 
 
-@known_bug("KB641", "the allocator's overhead is not charged to open transactions")
+@pytest.mark.skipif("san/" in BINARY, reason="a sanitizer has its own allocator")
 def test_open_transactions_hold_no_more_than_their_limit(make_set):
     members = make_set(1)
     notes = members.client.shop.notes
