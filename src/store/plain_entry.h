@@ -81,22 +81,31 @@ class PlainEntry {
     char* at = begin;
     *at++ = static_cast<char>(Section::kData);
     const index::KeyField* const fields = generator_.fields().data();
-    bool usual = true;
+    bool survive = true, in_order = true;
+    uint64_t ranks = 0;
     for (uint32_t i = 0, least_rank = 0; i < values.size(); ++i) {
       uint32_t rank = 0;
       const column::Group::Place place = column::Group::Reach(*roots[i], top, rank);
       if (!place.plain()) return std::nullopt;
       const bson::Value value = place.step->value(place.slot);
       place.PrefetchLaterRows();
-      usual &= SurvivesKey(value);
-      usual &= std::exchange(least_rank, rank + 1) <= rank;
+      survive &= SurvivesKey(value);
+      in_order &= std::exchange(least_rank, rank + 1) <= rank;
+      ranks = ranks << kRankBits | rank;
       at = WriteColumnKey(at, value, fields[i].descending);
       ended(i, at - begin);
     }
-    if (usual) return WriteRest(begin, at, document_key, {});
+    if (survive && in_order) return WriteRest(begin, at, document_key, {});
+    // Then the hint says only how the fields are ordered, which is alike in most documents.
+    const bool by_ranks = survive && values.size() * kRankBits <= 64;
+    if (by_ranks && ranks == last_ranks_) return WriteRest(begin, at, document_key, hint_of_ranks_);
     for (size_t i = 0; i < values.size(); ++i) {
       const column::Group::Place place = column::Group::Reach(*roots[i], top, values[i].rank);
       values[i].value = place.step->value(place.slot);
+    }
+    if (by_ranks) {
+      last_ranks_ = ranks;
+      hint_of_ranks_ = Hint(values);
     }
     return LeavesOut(values) ? Sizes() : WriteRest(begin, at, document_key, Hint(values));
   }
@@ -129,6 +138,8 @@ class PlainEntry {
   }
 
  private:
+  static constexpr size_t kRankBits = 8 * sizeof(column::Slot::rank);
+
   // A column's bytes are padded. So a short string needs no branch on its length, which changes
   // from row to row.
   [[gnu::always_inline]] static char* WriteColumnKey(char* at, bson::Value value, bool descending) {
@@ -185,6 +196,8 @@ class PlainEntry {
   std::vector<index::Slot> slots_;
   size_t most_row_bytes_;
   std::string hint_;
+  std::optional<uint64_t> last_ranks_;
+  std::string hint_of_ranks_;
 };
 
 }  // namespace underway::store
