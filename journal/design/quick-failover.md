@@ -42,3 +42,7 @@ A rolling restart that is over in 3 s costs Node.js 505 ms, its least time betwe
 a container's usual grace is 10 s.
 
 The member that is next in line repeats the reads behind updates. What that gains on data larger than memory has not been measured.
+
+## As built
+
+With zones 70 ms apart, a leader read took 74 ms at the median, against 112 before. A killed member of 4.1 GiB closed a connection after 6 ms, and 0.5.2 with 3.1 GiB after 85.

@@ -33,16 +33,18 @@ Goal StepDownGoal(MemberId target, StepDownMode mode) {
     // The successor may need this member's vote, so stay until there is one.
     if (begun && !leads && !node.leader().empty()) return true;
     if (!late && begun && node.leaving()) return false;
-    if (late || (begun && !persists && node.accepts_proposals())) {
+    // If its successor stalled, it may have been elected again. It then tries once more.
+    const bool retries = persists || (begun && node.term() != term);
+    if (late || (begun && !retries && node.accepts_proposals())) {
       Fail(Code::kExceededTimeLimit, "no member could take over, so {}",
            leads ? "this one still leads" : "the set has no leader");
     }
     if (begun && !node.accepts_proposals()) return false;
-    term = node.term();
     try {
       node.TransferLeadership(target, force);
+      term = node.term();
     } catch (const Error&) {
-      if (!persists) throw;  // Else the others may only be short of processor time.
+      if (!retries) throw;  // Else the others may only be short of processor time.
     }
     return false;
   };
