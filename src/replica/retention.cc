@@ -17,6 +17,7 @@ constexpr std::chrono::seconds kFreeingInterval{1};
 constexpr uint64_t kBytesPerDescriptor = 4 << 20;
 // A history no longer than this is quick to replay, with its builds.
 constexpr uint64_t kShortHistoryBytes = 16 << 20;
+constexpr uint64_t kFlushSlackBytes = 2 << 20;
 // Enough to compact in pieces.
 constexpr uint64_t kSweepBytes = 512 << 20;
 // The memtables may hold this much even on a full disk, so that deletes and drops are applied.
@@ -156,6 +157,16 @@ uint64_t Retention::FlushableBytes() const {
   return std::max(RoomForEntries() / 2, sweeping_ ? 0 : kLeastFlushableBytes);
 }
 
+bool Retention::HasRoomToApply() {
+  uint64_t flushable = flushable_bytes_;
+  // On a tight disk the log can take all that is not reserved, long before the next measurement.
+  if (tight_ && flushable != UINT64_MAX) {
+    ledger_.Replenish();
+    flushable = FlushableBytes();
+  }
+  return ledger_.need(Claim::kFlushes) < flushable;
+}
+
 uint64_t Retention::KeptBytes() const {
   const uint64_t usual = resources_.options.log_retention_bytes;
   return tight_ ? std::min(usual, kTightRetentionBytes) : usual;
@@ -181,8 +192,9 @@ void Retention::Trim(const raft::Status& status, Position needed) {
   const Position damaged = resources_.damaged_through;
   const bool due = unflushed > unapplied + std::min(keep, kReplayBytes) || !HasRoomToApply() ||
                    machine.DurablePosition() < damaged;
-  // A flush cannot be given up.
-  if (due && ledger_.Room(Claim::kFlushes) >= ledger_.need(Claim::kFlushes)) {
+  // A flush cannot be given up, and its tables can be a little larger than the memtables.
+  const uint64_t memtables = ledger_.need(Claim::kFlushes);
+  if (due && ledger_.Room(Claim::kFlushes) >= memtables + std::min(memtables, kFlushSlackBytes)) {
     // It can wait long behind other flushes, and each of those frees some of the log.
     InBackground("retention-sync", flushing_, [&machine] { machine.Sync(); });
   }

@@ -42,7 +42,7 @@ class Retention {
   bool TakesEntries() const { return takes_entries_; }
   // False while more in the memtables might not fit on the disk. A flush then lets the log be
   // trimmed, and so a long log is applied in whatever room there is. Any thread.
-  bool HasRoomToApply() const { return ledger_.need(runtime::Claim::kFlushes) < flushable_bytes_; }
+  bool HasRoomToApply();
   // Whether the entries that wait for apply are about to take the log past its limit. Any thread.
   bool Backlogged() const { return backlogged_; }
 

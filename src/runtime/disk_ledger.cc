@@ -13,7 +13,7 @@ namespace {
 constexpr uint64_t kMiB = 1 << 20;
 // Each claim's line lies this far above the needs of those before it, since needs are estimates
 // and a holder takes a moment to notice that it is short.
-constexpr std::array<uint64_t, 9> kMarginMiB = {0, 0, 8, 32, 64, 128, 192, 288, 320};
+constexpr std::array<uint64_t, 9> kMarginMiB = {0, 8, 12, 32, 64, 128, 192, 288, 320};
 constexpr uint64_t kReserveStepBytes = 4 * kMiB;
 // The reserve does not grow into this, so that small files can still be written.
 constexpr uint64_t kUnreservedBytes = 8 * kMiB;

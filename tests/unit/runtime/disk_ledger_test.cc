@@ -55,7 +55,7 @@ TEST_F(DiskLedgerTest, TheLogCannotDrawWhatFlushesNeed) {
   ledger_.Replenish();
   const uint64_t whole = Reserved();
   while (ledger_.Draw(Claim::kLog, 0)) Fill();
-  EXPECT_EQ(Reserved(), 5 * kMiB);
+  EXPECT_EQ(Reserved(), (5 + 8) * kMiB);
   while (ledger_.Draw(Claim::kFlushes, 0)) Fill();
   ledger_.Replenish();
   EXPECT_EQ(Reserved(), 0);
