@@ -7,6 +7,7 @@
 #include "member/member.h"
 #include "store/cached_documents.h"
 #include "store/store.h"
+#include "write/writer.h"
 
 namespace underway::command {
 namespace {
@@ -54,17 +55,21 @@ void FetchFirst(Call& call, void (*next)(Call&)) {
   const auto* collection = snapshot->Find(fmt::format("{}.{}", request.database, name.AsString()));
   std::string id_key = bson::Key(id);
   Service& service = call.service();
-  // Overload control does not see these requests yet, so only a few may wait here.
+  // Overload control has not judged these requests yet, so only a few may wait here.
   if (collection == nullptr || store::CachedDocuments(*collection).HasId(id_key) ||
       service.disk_pool().queued() >= service.options().max_queued_requests / 4) {
     return next(call);
   }
   engine::NoteDiskExpected();
   fetches.Add();
+  write::Writer& writer = call.member().writer();
+  const bool writes = request.command->kind == Kind::kWrite;
+  if (writes) writer.AddWaiting(1);
   service.turns().Post(service.disk_pool(), call.client_id(),
-                       [&store, collection = collection->definition().id,
+                       [&store, &writer, writes, collection = collection->definition().id,
                         id_key = std::move(id_key), done = call.AwaitSuccess(next)] {
                          Fetch(store, collection, id_key);
+                         if (writes) writer.AddWaiting(-1);
                          done(std::nullopt);
                        });
 }

@@ -50,6 +50,7 @@ struct Services {
   // compaction or a majority's apply, keeps more of them between the two.
   std::atomic<uint64_t> begun = 0;
   std::atomic<uint64_t> ended = 0;
+  std::atomic<uint64_t> waiting = 0;  // See Writer::AddWaiting.
   Backlog backlog{1024, std::chrono::milliseconds(250)};
   std::binary_semaphore large_selection{1};
   runtime::FairQueue turns;           // Of requests, in any of the pools.

@@ -103,8 +103,8 @@ void Writer::Stop() {
 
 Running Writer::Write(Request request, Operation& operation, std::function<void(Outcome)> done) {
   const uint64_t ended = services_->ended;
-  if (!services_->backlog.Admits(request.client, services_->begun - ended, ended) &&
-      request.may_refuse) {
+  const uint64_t length = services_->waiting + (services_->begun - ended);
+  if (!services_->backlog.Admits(request.client, length, ended) && request.may_refuse) {
     done({.overloaded = true});
     return {};
   }
@@ -117,6 +117,8 @@ Running Writer::Write(Request request, Operation& operation, std::function<void(
 }
 
 int64_t Writer::NowMillis() const { return CorrectClock(services_->replica); }
+
+void Writer::AddWaiting(int writes) { services_->waiting += writes; }
 
 void Writer::NoteSmallRequest(Clock::time_point now) { services_->small_requests.Note(now); }
 

@@ -71,6 +71,8 @@ class Writer {
   Transactions& transactions();
   // The set's time, for a Request. Call it before each, since $currentDate then follows it too.
   int64_t NowMillis() const;
+  // Counts writes that wait elsewhere before they come here, as part of the backlog.
+  void AddWaiting(int writes);
   Pinner& pinner();
 
   // Logs one catalog change. Changes run one at a time, in the order asked.
