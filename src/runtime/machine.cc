@@ -59,7 +59,8 @@ int AllowedCores() {
   // The kernel wants a bit for each CPU that it could have, which may be more than one set holds.
   constexpr size_t kMaxCpus = 8192;
   cpu_set_t cores[kMaxCpus / CPU_SETSIZE];
-  if (sched_getaffinity(0, sizeof cores, cores) == 0) return CPU_COUNT_S(sizeof cores, cores);
+  if (sched_getaffinity(getpid(), sizeof cores, cores) == 0)
+    return CPU_COUNT_S(sizeof cores, cores);
   return std::max<int>(std::thread::hardware_concurrency(), 1);
 }
 

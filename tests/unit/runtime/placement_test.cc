@@ -61,6 +61,8 @@ TEST(Placement, GivesEachNetworkThreadACoreAndTakesItBack) {
     return Ask(started);
   };
   EXPECT_EQ(Ask(first, of_a_new_thread), all);
+  const auto counted = [] { return std::set{Machine::Read().cores}; };
+  EXPECT_EQ(Ask(first, counted), counted());
 
   PlaceThreads(false);
   for (Pool* thread : {&first, &second, &chore, &other}) EXPECT_EQ(Ask(*thread), all);
