@@ -188,9 +188,8 @@ class InPlacePhaseTest : public InPlaceTest, public testing::WithParamInterface<
   catalog::JobId ReachPhase() {
     Load(1500);
     const catalog::JobId job = StartMigration(kFormat2);
-    RunUntil([&] {
-      return std::array{Deferring(), Released(), Merging(), Replaying()}[GetParam()];
-    });
+    RunUntil(
+        [&] { return std::array{Deferring(), Released(), Merging(), Replaying()}[GetParam()]; });
     return job;
   }
 };
