@@ -86,6 +86,7 @@ The lists below say what each design note decided.
 - [Making requests cheap](design/foreground-speed.md): A busy leader rests briefly to make larger batches, and the work went by processor time for each operation.
 - [Serving requests in rounds](design/request-rounds.md): A network thread does like work together, and keeps memory on one core.
 - [Cheaper requests](design/cheaper-requests.md): Shapes are parsed and planned once, and writes keep the heads of index groups current.
+- [The leader's writes](design/write-lane.md): What limits them, three trials, and a plan.
 - [Pushing back](design/overload.md): A queue is limited to what its measured rate clears in the delay allowed.
 
 ## Moving data
