@@ -14,6 +14,7 @@ constexpr uint64_t kMiB = 1 << 20;
 // Each claim's line lies this far above the needs of those before it, since needs are estimates
 // and a holder takes a moment to notice that it is short.
 constexpr std::array<uint64_t, 9> kMarginMiB = {0, 8, 12, 32, 64, 128, 192, 288, 320};
+constexpr uint64_t kPieceBytes = 64 * kMiB;
 constexpr uint64_t kReserveStepBytes = 4 * kMiB;
 // The reserve does not grow into this, so that small files can still be written.
 constexpr uint64_t kUnreservedBytes = 8 * kMiB;
@@ -77,7 +78,9 @@ uint64_t DiskLedger::RoomOnLogDisk(Claim claim, uint64_t available) {
 void DiskLedger::Replenish() {
   if (reserve_file_.empty()) return;
   const std::lock_guard lock(reserve_mutex_);
-  const uint64_t steps = (Line(Claim::kCompactions) + largest_table_) / kReserveStepBytes + 1;
+  // A table is rewritten together with a piece of the one above it.
+  const uint64_t rewritten = largest_table_ + std::min(largest_table_.load(), kPieceBytes);
+  const uint64_t steps = (Line(Claim::kCompactions) + rewritten) / kReserveStepBytes + 1;
   const uint64_t wanted = steps * kReserveStepBytes;
   if (wanted > reserved_) {
     const uint64_t possible = reserved_ + Beyond(available_(), kUnreservedBytes);

@@ -1,0 +1,37 @@
+# Migrating in place, and by slices
+
+**Problem.** In 0.5.2 a migration needed 1.5 times its collection free. It also drained, on one thread, all that was written during its merge: 100 s of 383 under cold writes.
+
+## Little room
+
+The old order and the new are unrelated. So the old copy can be freed in its own order, or the new one written in its own, but not both at once. In between, the documents exist only in runs.
+
+| Option | Outcome |
+|---|---|
+| Move slices of the old order into the new copy, and keep serving from both | On paper. Each slice overlaps the whole new copy, so compactions rewrite it several times. Every read path must know the frontier, and one long cursor pins every freed slice |
+| Step aside, stop applying, and sort | On paper. The log grows by every write, the member cannot see a pause or an abort, and with one other member down, writes stall on its lag |
+| Step aside, and apply without reading, from the old keys that the log carries | On paper. Patches, mass deletes and long keys carry none, nor does anything after an abort. The leader would have to log differently, and an old disk would still need a second way |
+| Step aside, and defer the writes by `_id` | **Chosen.** Both copies stand still, so they compare exactly. The log is unchanged, and the member goes on applying it. Each document written in the turn costs a lookup at the end |
+| One roomy member migrates, and the others are emptied and copy it | On paper. It needs a roomy member, and gives up a whole copy of every collection at each turn |
+
+Deferring stops both copies, so a migration that runs out of room beside the old copy goes on in place from its checkpoint. It begins again only if its runs hold references.
+
+The old tables leave RocksDB as hard links. Deleting ranges inside it would not free level 0, which holds up to 2 GiB after a load.
+
+**A wrong guess.** Refusing lookups by name and by `_id` seemed to keep every reader away from the empty copy. A unique verdict [found another way in](../bugs/kb824-verdict-on-a-released-index.md).
+
+## The drain
+
+| Option | Outcome |
+|---|---|
+| Write straight to the new copy, and put the sorted tables beneath | On paper. RocksDB's `ingest_behind` needs the last level kept empty, and compactions would drop the tombstones that must hide those tables' entries |
+| Merge the side buffer into tables, in passes | Builds do this, and so do migrations of under 256 MiB. Each changed document is written once more, and then compacted |
+| Merge and drain a slice at a time | **Chosen** for large migrations. A slice's buffer is frozen only when its merge begins, and its writes go straight to the new copy after it |
+
+With 3 million invoices and 20,000 writes a second on one member, the drains of the documents' slices took 20 to 60 ms each, where their merges took 1.4 to 3.7 s. With 2 million, 0.5.2 drained
+for 16 s of 58. Both runs were on a busy machine. The same trace showed 4.3 s of warming the cache on one thread, which now uses all workers.
+
+## Format 2 in the order of `_id`
+
+A long scan now sorts a window of up to 32 MiB of ids by their documents' keys, and reads those on eight threads. One million invoices were read with `--cache-mb 64`, while their tables were dropped from
+the kernel's cache four times a second. On a busy machine that took 74 and 100 s in 0.5.2, and 21 and 27 s after. The reads fell only from 354,000 to 304,000, so most of the gain is from their overlap.
