@@ -31,4 +31,4 @@ A member with priority 0 may hold the only log that can win. It then leads witho
 |---|---|
 | When it has refused a candidate for a shorter log | 19 of 3,000: the only electable member had an empty disk |
 | Also for an empty log | 1 of 8,000: after a force, an emptied member asks for no votes |
-| Also when an electable member has backed it for 0.8 s and nobody leads | None |
+| Also when an electable member has backed it for 0.8 s and nobody leads | None of 100,000 |

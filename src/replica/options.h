@@ -36,7 +36,7 @@ struct Options {
   // How long trimmed entries stay in the history, as far as the disk allows.
   std::chrono::hours history_time{24};
   // The most that this member sends to one that copies its store.
-  uint64_t copy_bytes_per_second = uint64_t{256} << 20;
+  uint64_t copy_bytes_per_second = uint64_t{1} << 30;
   // Writes are pushed back once a majority have this much log left to apply.
   uint64_t majority_lag_bytes = uint64_t{128} << 20;
 
