@@ -128,7 +128,8 @@ class Steps:
             self.meter.await_idle()
             whole = (self.meter.read() - first).counts
             writes = whole["applied_writes_total"]
-            figures["bytes for each write"] = whole["write_bytes"] / writes
+            # Not write_bytes, which counts a whole folio each time that the log dirties it.
+            figures["bytes for each write"] = whole["wchar"] / writes
             figures["of which log"] = whole["log_written_bytes_total"] / writes
             figures["slowest second"] = min(each["perSecond"] for each in report["series"])
             figures["debt at the end, GB"] = last.counts["pending_compaction_bytes"] / 1e9

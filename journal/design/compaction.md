@@ -68,3 +68,27 @@ Members are short of cores before they are short of bandwidth, so tables take th
 The log uses zstd, but that costs as much as applying the entry. So it compresses only for as long as syncs have taken beyond 1 ms and 5 ns a byte. On a
 shared disk that took the log from 1,490 bytes a write to 850; in memory it never runs. Limits on the log count bytes before
 compression, since they stand for time and work. The history renames a segment that is already dense.
+
+## Five members on one disk
+
+`tools/peak.py hold --rate 240000 --hold-seconds 40 --cores 4 --documents 4000000 --scratch /var/tmp` ran on a quiet 32-core EPYC, with 0.5.2 and `e050543` in turn. The
+second has other changes too, and keeps history.
+
+| | 0.5.2 | `e050543` |
+|---|---|---|
+| Written by all five, MB/s | 462; 496; 499 | 447; 467; 476 |
+| Write p99, ms | 422; 389; 1,442 | 680; 248; 244 |
+| Longest pause in writes, ms | 204; 140; 437 | 167; 54; 93 |
+| Read p99, ms | 10; 4.9; 5.2 | 13; 29; 6.7 |
+| The median member's cores for flushes | 0.24; 0.19; 0.18 | 0.16; 0.15; 0.15 |
+| For the log | 0.08; 0.07; 0.07 | 0.23; 0.21; 0.21 |
+| For apply, with its helpers | 0.32; 0.31; 0.30 | 0.33; 0.31; 0.31 |
+
+**The goal of 20 ms is missed.** The disk is as full as before. The likely reason is that whole merges and the history spend what the log saves, but the bytes were not counted
+apart. Read p99 is worse, and that was not traced.
+
+## What remains
+
+- Indexes still have RocksDB's levels. One of 12 million entries is rewritten whole for every six flushes, which took 10 µs a write, against 6 for the documents' compactions and 4
+  for flushes (one run of 70 s). That run wrote 2,170 bytes a write, 820 of them log, and was too short for a steady state.
+- A write still waits for the sync ahead of it and then for its own. Two syncs in flight were not tried.
