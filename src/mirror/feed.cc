@@ -62,8 +62,7 @@ bool Feed::HasChanges() const {
 
 bool Feed::HasLostHistory(const Error& error) {
   constexpr Code kCappedPositionLost{136};
-  return error.code() == Code::kChangeStreamHistoryLost ||
-         error.code() == Code::kChangeStreamFatalError || error.code() == kCappedPositionLost;
+  return error.code() == Code::kChangeStreamHistoryLost || error.code() == kCappedPositionLost;
 }
 
 std::optional<Changes> Feed::Take(Clock::duration patience) {

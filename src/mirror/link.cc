@@ -21,6 +21,13 @@ bson::Document SetBlockMode(client::Client& client, bool on) {
   return reply;
 }
 
+std::string IdOf(client::Client& client, bool is_underway) {
+  if (is_underway) return Hex(client.Run("admin", Command("hello", 1).Finish())["setHash"].bytes());
+  const bson::Document reply = client.Run("admin", Command("replSetGetConfig", 1).Finish());
+  const bson::View settings = ToDocument(Field(ToDocument(Field(reply, "config")), "settings"));
+  return Hex(settings["replicaSetId"].bytes());
+}
+
 }  // namespace
 
 Set Set::Connect(const client::Uri& uri) {
@@ -35,14 +42,8 @@ Set Set::Connect(const client::Uri& uri) {
           .clock_ahead_ms = clock.AsDate() - WallMillis()};
   set.is_underway = client.IsUnderway();
   try {
-    if (set.is_underway) {
-      Link(set).Blocks();  // A lesser user would see only some of the databases.
-      set.id = Hex(hello["setHash"].bytes());
-    } else {
-      const bson::Document reply = client.Run("admin", Command("replSetGetConfig", 1).Finish());
-      set.id = Hex(ToDocument(Field(ToDocument(Field(reply, "config")), "settings"))["replicaSetId"]
-                       .bytes());
-    }
+    if (set.is_underway) Link(set).Blocks();  // A lesser user would see only some databases.
+    set.id = IdOf(client, set.is_underway);
   } catch (const Error& error) {
     if (error.code() == Code::kCommandNotFound) {
       throw Halt("upgrade the set {} to release 0.6.0 or later first", set.name);
@@ -52,6 +53,11 @@ Set Set::Connect(const client::Uri& uri) {
          error.what());
   }
   return set;
+}
+
+void Link::CheckIdentity() {
+  if (IdOf(*this, set_.is_underway) == set_.id) return;
+  throw Halt("another set now answers in place of {}. The target's copy stays as it is", set_.name);
 }
 
 void Link::UsePass(std::string pass, std::function<void(Link&)> check) {

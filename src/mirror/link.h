@@ -42,6 +42,9 @@ class Link : public client::Client {
       : Client(set.topology, std::move(stop)), set_(set) {}
 
   const Set& set() const { return set_; }
+  // Throws Halt if an empty or restored set has taken its addresses. Call it between reading the
+  // source and dropping what that lacks: the target may have the only copy.
+  void CheckIdentity();
 
   // Lets Change and WriteEach through a write block. MongoDB has no passes, so there `check` runs
   // just before each Change, and throws if the pass is void.

@@ -55,6 +55,7 @@ class Runner {
       } catch (const Halt&) {
         throw;
       } catch (const Error& error) {
+        if (error.code() == Code::kInvalidReplicaSetConfig) source_.CheckIdentity();
         list_at_ = {};
         const bool renamed = error.code() == Code::kCollectionUUIDMismatch;
         if (!renamed && !client::MayRetry(error) && ++failures == kMostFailures) throw;
@@ -131,6 +132,13 @@ class Runner {
     try {
       changes = feed_->Take(copier_.scanning() || Clock::now() >= list_at_ ? 0ms : kIdleWait);
     } catch (const Error& error) {
+      source_.CheckIdentity();
+      if (error.code() == Code::kChangeStreamFatalError) {
+        throw Halt(
+            "the source has lost changes that the target has, so the target's copy stays as it is: "
+            "{}",
+            error.what());
+      }
       if (!Feed::HasLostHistory(error)) throw Halt("cannot follow the source: {}", error.what());
       checkpoint_ = {source_.CommittedTime()};
       feed_.reset();

@@ -27,7 +27,9 @@ class Matcher {
         on_move_(on_move),
         scope_(scope),
         originals_(List(source, {.database = scope.database})),
-        copies_(List(target, scope)) {}
+        copies_(List(target, scope)) {
+    source.CheckIdentity();
+  }
 
   std::vector<Pair> Run(const std::vector<Pair>& known) {
     for (const auto& [ns, original] : originals_) {
@@ -228,6 +230,7 @@ Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const Inde
            DescribeUnequal(ns, *steps.unequal.begin()));
     }
     if (steps.empty()) return steps.held_expiry;
+    source.CheckIdentity();
     for (const std::string& name : steps.drop) {
       target.Change(ns.database, Command("dropIndexes", ns.collection).Add("index", name));
     }

@@ -101,6 +101,7 @@ void MatchUsers(Link& source, Link& target, const Scope& scope, std::set<std::st
                 const std::function<void()>& save) {
   const UserSteps steps = PlanUsers(source, target, scope, owned);
   if (!steps.refused.empty()) throw Halt("{}. Change it, or use --no-users", steps.refused.front());
+  if (!steps.drop.empty()) source.CheckIdentity();
   for (const std::string& id : steps.drop) {
     DropUser(target, id);
     owned.erase(id);

@@ -393,6 +393,21 @@ def test_a_mirror_whose_history_is_gone_says_so_and_recovers(make_set, target, m
     assert_equal(mirror)
 
 
+def test_the_copy_outlives_a_source_that_comes_back_empty(source, target, make_mirror):
+    fill(source.client.shop.c, 100)
+    source.client.shop.c.create_index("n")
+    mirror = make_mirror(source, target).start().following()
+    expected = contents(source.client.shop)
+    source.kill_all()
+    source.members[0].wipe()
+    source.members[0].clear_mark()
+    source.initiated = False
+    source.start()
+    assert mirror.exit_code() == 1
+    assert "another set now answers" in mirror.log()
+    assert contents(target.client.shop) == expected
+
+
 def test_an_abort_during_the_pause_releases_the_source(make_set, target, make_mirror):
     source = make_set(1, kind=MongoSet)
     db = source.client.shop
