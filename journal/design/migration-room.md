@@ -20,6 +20,15 @@ The old tables leave RocksDB as hard links. Deleting ranges inside it would not 
 
 **A wrong guess.** Refusing lookups by name and by `_id` seemed to keep every reader away from the empty copy. A unique verdict [found another way in](../bugs/kb824-verdict-on-a-released-index.md).
 
+**Measured** with `tools/migration_room.py`, once each: three members on tmpfs, each with a quarter of its store and 2 GiB to spare, under 3,000 operations a second.
+
+| Invoices | Machine | Seconds for the set | Least free, MiB | Failed requests |
+|---|---|--:|--:|--:|
+| 2 million, to format 2 and back | Busy | 103; 96 | 1,020; 1,577 | 0 |
+| 8 million, to format 2 | Quiet | 28 | 2,547 | **1,431** |
+
+Those requests were refused for lack of space, probably because the load had left gigabytes in level 0, all of which compactions claimed. Their claim is now at most 1 GiB and an eighth of the store.
+
 ## The drain
 
 | Option | Outcome |
@@ -30,6 +39,8 @@ The old tables leave RocksDB as hard links. Deleting ranges inside it would not 
 
 With 3 million invoices and 20,000 writes a second on one member, the drains of the documents' slices took 20 to 60 ms each, where their merges took 1.4 to 3.7 s. With 2 million, 0.5.2 drained
 for 16 s of 58. Both runs were on a busy machine. The same trace showed 4.3 s of warming the cache on one thread, which now uses all workers.
+
+Five members at 120,000 operations a second migrated 3 million invoices in 41 and 32 s. The one run of 0.5.2 beside them took 142 s, but its host stole 14 of its 32 cores, so it gives no ratio.
 
 ## Format 2 in the order of `_id`
 

@@ -70,7 +70,11 @@ bool Replay::Advance() {
     return FindCollection(*env_.store.Current(), id_).layout().deferral;
   };
   const Deadline deadline = Clock::now() + env_.options.checkpoint_interval;
-  for (bool more = true; more && deferral();) {
+  // A flush cannot be given up, so each step must leave room for one.
+  const auto has_room = [&ledger = *env_.store.ledger()] {
+    return ledger.RoomInPlace() > ledger.need(runtime::Claim::kFlushes) + 2 * kMostStepBytes;
+  };
+  for (bool more = true; more && deferral() && has_room();) {
     const Clock::time_point asked = Clock::now();
     Clock::time_point began;
     size_t documents = 0;
@@ -98,6 +102,7 @@ bool Replay::Advance() {
   env_.store.Barrier();
   env_.progress.Checkpointed();
   if (left) env_.store.FreeBelow(left->buffer, left->from);
+  if (left && !has_room()) Fail(Code::kOutOfDiskSpace, "waiting for disk space");
   return left.has_value();
 }
 

@@ -308,17 +308,21 @@ bool Database::WritesAreSlowed() const { return engine::WritesAreSlowed(*db_); }
 void Database::UpdateLedger() {
   ClaimRoomToFlush();
   uint64_t newest = ledger_->need(runtime::Claim::kFlushes);
-  uint64_t most_older = 0, largest = 0;
+  uint64_t most_older = 0, largest = 0, all = 0;
   for (int i = 0; i < kFamilyCount; ++i) {
     uint64_t older = 0;
     ForEachTable(Pin(static_cast<Family>(i)), [&](int level, const auto& table) {
       (level == 0 ? newest : older) += table.size;
       largest = std::max(largest, table.size);
+      all += table.size;
     });
     most_older = std::max(most_older, older);
   }
+  const uint64_t whole =
+      newest + std::min(most_older, std::max(kLargeCompactionBytes, 2 * largest));
+  // A backlog of level 0, as after a load, must not stop writes. It can be compacted in pieces.
   ledger_->SetNeed(runtime::Claim::kCompactions,
-                   newest + std::min(most_older, std::max(kLargeCompactionBytes, 2 * largest)));
+                   std::min(whole, kLargeCompactionBytes / 2 + all / 8));
   ledger_->SetLargestTable(largest);
   ledger_->SetHeld(runtime::Claim::kColumns, columns_->coverage().column_bytes);
 }
