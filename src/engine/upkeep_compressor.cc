@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/last_key.h"
 #include "engine/block_compressor.h"
 
 namespace underway::engine {
@@ -55,6 +56,7 @@ std::string_view Compress(std::string_view block) {
   thread_local ByteBuffer padded;
   thread_local ByteBuffer packed;
   if (block.size() > UINT16_MAX || !FindDocuments(block, places)) return {};
+  padded.reserve(block.size() + kPaddingBytes);
   padded.assign(block);
   packed.clear();
   compressor.Append(padded.view(), places, packed);
