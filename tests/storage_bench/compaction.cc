@@ -96,7 +96,8 @@ class Model {
     for (int round = 0; round < kRounds; ++round) {
       const double before = written_;
       for (uint64_t i = 0; i < writes; ++i) {
-        if ((unflushed += Write()) < per_flush) continue;
+        unflushed += Write();
+        if (unflushed < per_flush) continue;
         unflushed = 0;
         Flush();
       }
