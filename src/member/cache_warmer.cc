@@ -1,5 +1,7 @@
 #include "member/cache_warmer.h"
 
+#include <thread>
+
 #include <utility>
 
 #include "base/coding.h"
@@ -36,27 +38,39 @@ std::span<const effect::Writes> WritesOf(const effect::Entry& entry) {
 }  // namespace
 
 void CacheWarmer::Note(std::span<const Committed> entries) {
-  const Clock::time_point now = Clock::now();
-  if (now < resume_at_.load()) return Rest();
-  if (!batch_.before) batch_ = {store_.Current(), "", now};
-  for (const Committed& entry : entries) {
-    if (entry.payload.empty() || entry.payload.size() > kLargestEntryBytes) continue;
-    if (batch_.payloads.size() < kBatchBytes) PutBytes(batch_.payloads, entry.payload);
-  }
-  if (now < batch_.began + kBatchTime) return;
+  if (Clock::now() < resume_at_.load()) return Rest();
+  const auto add_to = [&](Batch& batch) {
+    const std::lock_guard lock(batch.mutex);
+    if (batch.closed) return false;
+    for (const Committed& entry : entries) {
+      if (entry.payload.empty() || entry.payload.size() > kLargestEntryBytes) continue;
+      if (batch.payloads.size() < kBatchBytes) PutBytes(batch.payloads, entry.payload);
+    }
+    return true;
+  };
+  if (batch_ && add_to(*batch_)) return;
   if (pool_.queued() > 0) return Rest();
-  pool_.Post([this, batch = std::exchange(batch_, {})] { Read(batch); });
+  batch_ = std::make_shared<Batch>();
+  add_to(*batch_);
+  pool_.Post([this, batch = batch_, before = store_.Current()] {
+    std::this_thread::sleep_for(kBatchTime);
+    {
+      const std::lock_guard lock(batch->mutex);
+      batch->closed = true;
+    }
+    Read(*before, batch->payloads);
+  });
 }
 
-void CacheWarmer::Read(const Batch& batch) try {
+void CacheWarmer::Read(const store::Snapshot& before, std::string_view batch) try {
   const Clock::time_point began = Clock::now();
   const auto overdue = [began] { return Clock::now() > began + kPatience; };
   const runtime::Task task(store_.scheduler(), runtime::Priority::kUpkeep, {.cancelled = overdue});
   int64_t reads = 0;
-  for (Reader payloads(batch.payloads); !payloads.done() && !overdue();) {
+  for (Reader payloads(batch); !payloads.done() && !overdue();) {
     const effect::Entry entry = effect::Decode(payloads.Bytes());
     for (const effect::Writes& writes : WritesOf(entry)) {
-      const store::CollectionView* collection = batch.before->FindCollection(writes.collection);
+      const store::CollectionView* collection = before.FindCollection(writes.collection);
       for (const effect::Write& write : writes.writes) {
         if (collection == nullptr || write.kind == effect::Kind::kInsert || overdue()) continue;
         store::Record record;

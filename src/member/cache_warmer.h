@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 
@@ -22,21 +23,22 @@ class CacheWarmer {
   // On the apply thread, before it applies these.
   void Note(std::span<const Committed> entries);
   // Likewise, while another member is next.
-  void Rest() { batch_.before.reset(); }
+  void Rest() { batch_.reset(); }
 
  private:
   static constexpr int kThreads = 8;
 
+  // Its reader holds the snapshot and closes it, so that an idle member keeps no old data.
   struct Batch {
-    std::shared_ptr<const store::Snapshot> before;  // Null until it has begun.
+    std::mutex mutex;
     std::string payloads;
-    Clock::time_point began;
+    bool closed = false;
   };
 
-  void Read(const Batch& batch);
+  void Read(const store::Snapshot& before, std::string_view batch);
 
   store::Store& store_;
-  Batch batch_;
+  std::shared_ptr<Batch> batch_;
   std::atomic<Deadline> resume_at_{};
   Pool pool_{"warm", kThreads};
 };
