@@ -62,7 +62,8 @@ void IdReadAhead::Fill(std::string_view first_id, Operation& op) {
       static_cast<size_t>(collection_.bytes() / collection_.count() * 5 / 4);
   const size_t most_bytes = std::min(kMostBytes, wanted * (document_bytes + 2 * sizeof(Item)));
   held_bytes_ = most_bytes;
-  if ((all_held_bytes += held_bytes_) > kBudgetBytes) return Clear();
+  all_held_bytes += held_bytes_;
+  if (all_held_bytes > kBudgetBytes) return Clear();
   const store::KeyRange ahead = direction_ == store::Direction::kForward
                                     ? store::KeyRange{std::string(first_id), ""}
                                     : store::KeyRange{"", Successor(first_id)};
