@@ -65,7 +65,8 @@ bool DuplicateScan::Next() {
 }
 
 void DuplicateScan::SweepIfDense() {
-  if (++visited_ < kLeastVisitsToJudge || !std::has_single_bit(visited_)) return;
+  ++visited_;
+  if (visited_ < kLeastVisitsToJudge || !std::has_single_bit(visited_)) return;
   const Snapshot& snapshot = collection_.snapshot();
   const auto section = static_cast<char>(Section::kData);
   const std::string next = PrefixEnd(key_);
