@@ -49,3 +49,18 @@ its first 1.5 s.
 On cold data a build got 0.1 cores while most were idle. We suspected the share of cores. A trace showed that the workers slept for the disk instead: after one
 stall of 1.4 s, its limit on writes was 2 MB/s for 43 s. Work at a limit moves the same rate through any stall, which looks just like a cap. Now a capacity is
 trusted only after the disk has held the work below its limit. In the simulation that reproduces this, a job had kept 5 MB/s of about 370.
+
+## Where it stands
+
+[The figures](../../docs/performance.md#a-build-at-peak) of `c00dd8e` miss every goal. At 300,000 operations a second the leader uses about 3.5 of its 4 cores, of which
+its network threads take 2.1. Under traffic, on another machine, a plain build cost 1.6 to 2.1 core-seconds and a unique one 3.7 to 5. So a build in 1 s needs
+three to four times the spare cores, or as much less work.
+
+- The tails without a job are no shorter than 0.5.2's, and the leader's network threads still waited for 0.47 to 0.56 cores. That run did not record whether the
+  threads were pinned, so placement's gain is unconfirmed.
+- At 360,000 the lead moved once in the step of a build of 22 s. Writes paused for at most 23 ms in that build.
+- All three runs ended with an error just after a step's report, after about 7 million writes, where the script asks each member for its term and memory. The error
+  was not kept. The machine may have run out of memory, which held the members' files too. A leak or a crash is not ruled out.
+
+Not built: sorting words that are packed straight from columns, with no runs and no merge. By the profile it would save about 40% of a plain build, but only for short keys
+of numbers, dates and few strings.
