@@ -34,12 +34,13 @@ Since the order of events does not matter here, streams can share them by the in
 | 3 | 11.1 µs | 33 µs |
 | 4 | 10.4 µs | 42 µs |
 
-Two take most of the gain. The projection was a wrong guess at the cost, and stays because it keeps events small.
+Two take most of the gain, and should allow 78,000 a second. One run on a busy machine followed 59,000. The projection was a wrong guess at the cost, and stays because it keeps events small.
 
 ## The copy
 
 Into three members of three cores, it ran at 147 MB/s. For each invoice of 1 KB the mirror spent 1.9 µs, MongoDB 4.0 µs, a follower 13 µs and the leader 19 µs, so the leader's cores were the limit.
-The mirror's own small requests make the leader pace its batches. With pacing compiled out, the copy was 8% faster, in one run. It stays, since a firm's move needs it.
+The mirror's own small requests made the leader pace its batches. With pacing compiled out, the copy took 7.1 s in place of 7.7 s, in one run. So those requests no longer count, though applications' still do.
+On a busier machine that gave 10.7 and 12.4 s against 12.7 s for a somewhat older build, which is within the noise. The copy has not been timed into five members, nor on a quiet machine.
 
 ## What MongoDB taught
 
