@@ -29,3 +29,9 @@ The first rule missed slow links, on which the others' clocks look slow (KB843, 
 **The archive's age** is a replicated record. In members' memory, a dead archiver and a restart would together have silenced the alarm.
 
 **One set for each archive.** A restored set can run beside its original, so a time would name two states. The archiver refuses it.
+
+## What it costs
+
+`tools/consumers.py` ran three times on `7d405e6`, with five members of 5 cores, 2 million invoices in memory and 360,000 operations a second offered. The generator's six cores were too few, so reads fell
+seconds behind in every phase, and the runs say nothing of the effect on p99. The archive trailed by at most 1.5, 1.5 and 3.8 s, the last with seven cores stolen by the host. Restores replayed 344,000 to 393,000
+writes a second, if all the offered writes ran, which was not checked. With 1,000 filtered streams, an event took 8 to 13 ms to reach one Python process at the median, and 31 to 50 ms at p99.
