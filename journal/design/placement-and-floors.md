@@ -60,7 +60,8 @@ three to four times the spare cores, or as much less work.
   threads were pinned, so placement's gain is unconfirmed.
 - At 360,000 the lead moved once in the step of a build of 22 s. Writes paused for at most 23 ms in that build.
 - All three runs ended with an error just after a step's report, after about 7 million writes, where the script asks each member for its term and memory. The error
-  was not kept. The machine may have run out of memory, which held the members' files too. A leak or a crash is not ruled out.
+  was not kept. In a fourth, the kernel killed a member for lack of memory: the members' files took 87 GB of it, about half of that logs. Their own memory had
+  levelled at 5 to 9 GB each. That run's host withheld about four cores, and its three builds took 26 to 37 s.
 
 Not built: sorting words that are packed straight from columns, with no runs and no merge. By the profile it would save about 40% of a plain build, but only for short keys
 of numbers, dates and few strings.
