@@ -25,9 +25,11 @@ constexpr double kLeastToGoOn = 100'000;
 }  // namespace
 
 bool Builder::Advance() {
+  const auto t0 = Clock::now(); const int ph = static_cast<int>(state_.phase); //TRACE
   Bind();
   try {
     NextRound();
+    LogInfo("TRACE phase {} took {} ms", ph, (Clock::now() - t0) / std::chrono::milliseconds(1));
     if (env_.in_place) FreeInPlace();
   } catch (const DamagedSegment& damage) {
     Redo(damage);

@@ -4,6 +4,9 @@
 #include <exception>
 #include <utility>
 
+#include <fstream> //TRACE
+#include "base/logging.h" //TRACE
+extern thread_local double slept[2]; //TRACE
 #include "runtime/workers.h"
 
 namespace underway::job {
@@ -61,10 +64,12 @@ Round::Round(const Environment& env, std::vector<Range> pieces, const RoundLimit
 
 void Round::Run(const std::function<void()>& work) {
   std::exception_ptr failure;
+  std::atomic<int> cpu = 0, rq = 0, sc = 0, sd = 0; const auto t0 = Clock::now(); //TRACE
   const auto guarded = [&](size_t number) {
     worker_number = number;
     try {
       work();
+      cpu += runtime::ProcessorTime(CLOCK_THREAD_CPUTIME_ID).count() * 1000; { long a, w; std::ifstream("/proc/thread-self/schedstat") >> a >> w; rq += w / 1000000; } sc += slept[0] * 1000; sd += slept[1] * 1000; //TRACE
     } catch (...) {
       End();
       const std::lock_guard lock(mutex_);
@@ -74,6 +79,7 @@ void Round::Run(const std::function<void()>& work) {
   runtime::Task::Options options = env_.TaskOptions();
   options.overdue = deadline_ + kOverdueAfter;
   runtime::RunWorkers(env_.store.scheduler(), options, workers_, guarded);
+  LogInfo("TRACE round {} workers cpu {} wall {} rq {} sleepcore {} sleepdisk {} limits {:.0f} {:.0f}", workers_, cpu.load(), (Clock::now() - t0) / std::chrono::milliseconds(1), rq.load(), sc.load(), sd.load(), env_.store.scheduler().disk_rate(runtime::kRead) / 1e6, env_.store.scheduler().disk_rate(runtime::kWrite) / 1e6);
   if (failure) std::rethrow_exception(failure);
 }
 

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/logging.h" //TRACE
 #include "bson/builder.h"
 #include "index/keys.h"
 #include "job/checkpoint.h"
@@ -225,8 +226,10 @@ class DuplicateSearch {
 
 std::optional<Verdict> ReachVerdict(const Environment& env, const Work& work,
                                     const std::function<void(const Verdict&)>& reached) {
+  const auto t0 = Clock::now(); //TRACE
   DuplicateSearch search(env, work);
   std::optional<Verdict> verdict = search.Run();
+  LogInfo("TRACE phase 4 took {} ms", (Clock::now() - t0) / std::chrono::milliseconds(1));
   if (verdict && reached) reached(*verdict);
   return verdict;
 }

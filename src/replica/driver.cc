@@ -8,6 +8,7 @@
 #include "base/metrics.h"
 #include "runtime/time_slice.h"
 
+#include "runtime/knob.h" //TRACE
 namespace underway::replica {
 namespace {
 
@@ -178,6 +179,7 @@ Deadline Driver::KeepShortTimers() {
 // busy leader lets proposals and replies gather, for a small part of what those in flight will
 // cost.
 void Driver::Rest() const {
+  if (const int beat = Knob(6); beat != 0) { thread_local Deadline last; if (view_.in_flight >= 2) std::this_thread::sleep_until(last + std::chrono::microseconds(beat)); last = Clock::now(); return; } //TRACE
   if (view_.in_flight < kLeastEntriesToRest) return;
   std::this_thread::sleep_for(std::min(kLongestRest, view_.in_flight * kRestPerEntry));
 }

@@ -11,6 +11,7 @@
 
 #include "runtime/core_times.h"
 
+#include "runtime/knob.h" //TRACE
 namespace underway::runtime {
 namespace {
 
@@ -55,6 +56,7 @@ struct Reading {
 }  // namespace
 
 bool OwnsBusyCores(CoreUse use, bool owned) {
+  if (Knob(1)) return false; //TRACE
   const CoreUse bound = owned ? kToStayPinned : kToPin;
   return use.own >= bound.own && use.foreign <= bound.foreign;
 }
@@ -65,6 +67,7 @@ void PlaceThreads(bool pinned) {
   pinned =
       pinned && std::ranges::count(std::views::values(threads), "network") < CPU_COUNT(&allowed);
   cpu_set_t rest = allowed;
+  if (Knob(0) == 1) pinned = false; //TRACE
   int core = 0;
   for (const auto& [thread, name] : threads) {
     if (name != "network") continue;
@@ -79,6 +82,7 @@ void PlaceThreads(bool pinned) {
   }
   for (const auto& [thread, name] : threads) {
     if (name == "network") continue;
+    if (Knob(0) == 2 && (name == "apply" || name == "log" || name == "consensus")) { sched_setaffinity(thread, sizeof rest, &rest); continue; } //TRACE
     // Any other may have been started by a pinned one.
     const cpu_set_t& cores = std::ranges::count(kChores, name) != 0 ? rest : allowed;
     sched_setaffinity(thread, sizeof cores, &cores);

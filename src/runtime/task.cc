@@ -12,6 +12,8 @@
 
 #include "runtime/idle_class.h"
 
+thread_local double slept[2]; //TRACE
+static thread_local int which; //TRACE
 namespace underway::runtime {
 namespace {
 
@@ -79,6 +81,7 @@ void Yield() {
 }
 
 void Task::EndSlice(Clock::time_point now) {
+  which = 0; //TRACE
   const Seconds before = std::exchange(used_, ProcessorTime(CLOCK_THREAD_CPUTIME_ID));
   const Deadline until = scheduler_.ChargeCore(priority_, used_ - before);
   IdleClass& idle = *scheduler_.idle_class_;
@@ -102,6 +105,7 @@ void Task::EndSlice(Clock::time_point now) {
 uint64_t Task::Transfer(Direction direction, DiskUse written, const std::function<void()>& io) {
   const Clock::time_point began = Clock::now();
   io();
+  which = 1; //TRACE
   const Clock::duration elapsed = Clock::now() - began;
   if (direction == kRead && elapsed < kCachedRead) return 0;
   const rusage usage = ThreadUsage();
@@ -130,6 +134,7 @@ Clock::duration Task::WaitedForCore() {
 }
 
 void Task::SleepUntil(Deadline until) const {
+  ::slept[which] += std::max(0.0, Seconds(until - Clock::now()).count()); //TRACE
   for (Clock::time_point now = Clock::now(); now < until; now = Clock::now()) {
     if (options_.cancelled && options_.cancelled()) return;
     std::this_thread::sleep_for(std::min<Clock::duration>(until - now, kLongestSleep));
