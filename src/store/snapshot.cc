@@ -82,6 +82,10 @@ bool CollectionView::Fetch(std::string_view doc_key, Record& record, Access acce
 }
 
 void CollectionView::Prefetch(std::span<const std::string_view> doc_keys) const {
+  if (!doc_keys.empty() && doc_keys.front().empty()) {  // Trial: the rest are of sessions.
+    return snapshot_->database_->values().PrefetchValues(records::kSessionBase,
+                                                         doc_keys.subspan(1));
+  }
   Database& database = *snapshot_->database_;
   const std::string base = SectionBase(layout().live.documents().prefix, Section::kData);
   database.values().PrefetchValues(base, doc_keys);

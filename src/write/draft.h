@@ -19,6 +19,11 @@ namespace underway::write {
 
 class PieceWriter;
 
+// Trials, as bits of the first integer in the file $UNDERWAY_KNOBS. All are off, since they are
+// unfinished and the last is wrong on purpose. See journal/design/write-lane.md.
+enum Trial { kOneEntry = 1, kStaged = 2, kNoIdCheck = 4 };
+bool IsOn(Trial trial);
+
 class Draft {
  public:
   // Throws as Sequencer::Open does. `caller` must outlive it.
@@ -67,6 +72,8 @@ class Draft {
   // Logs all their changes, to distinct collections, as one entry. They are of no use afterwards.
   static Sequenced SubmitTogether(std::deque<Draft>& drafts, std::string_view session,
                                   int64_t txn_number);
+  // Trial: takes over the work of a draft on the same basis, unless they read a slot in common.
+  bool Absorb(Draft& other);
   // Moves an empty draft to the newest snapshot.
   void Renew();
   // For work that was outrun before. Until the next Submit or Renew it keeps a feed of its own, so

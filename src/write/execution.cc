@@ -28,6 +28,7 @@ constexpr size_t kMaxWaitingLargeWrites = 64;
 
 // The short requests that this event loop has evaluated in its present round.
 thread_local std::vector<std::shared_ptr<Execution>> group;
+thread_local std::vector<std::shared_ptr<Execution>> staged;
 
 metrics::Counter conflicts("underway_write_conflicts_total", "Evaluations that had to be redone.");
 
@@ -68,7 +69,39 @@ void Execution::Start() {
   if (request_.refusal_once_listed) {
     if (auto refusal = request_.refusal_once_listed()) return Finish(std::move(refusal));
   }
-  Run();
+  runtime::EventLoop* const loop = runtime::EventLoop::Current();
+  if (!IsOn(kStaged) || loop == nullptr || request_.statements.size() != 1) return Run();
+  if (staged.empty()) loop->Post(RunStaged);
+  staged.push_back(Share());
+}
+
+void Execution::RunStaged() {
+  const auto all = std::exchange(staged, {});
+  Services& services = all.front()->services_;
+  const auto snapshot = services.store.Current();
+  const store::CollectionView* collection = snapshot->Find(all.front()->request_.ns);
+  constexpr size_t kAtOnce = 8;
+  for (size_t first = 0; first < all.size(); first += kAtOnce) {
+    const auto some = std::span(all).subspan(first, std::min(kAtOnce, all.size() - first));
+    thread_local std::array<std::string, 2 * kAtOnce> keys;
+    absl::InlinedVector<std::string_view, kAtOnce + 1> ids, sessions{""};
+    for (size_t i = 0; collection != nullptr && i < some.size(); ++i) {
+      const Request& request = some[i]->request_;
+      const Statement& statement = request.statements[0];
+      const bson::View named =
+          request.verb == Verb::kInsert ? statement.document : statement.filter;
+      ids.push_back(keys[2 * i] = bson::Key(named.front().value));
+      services.sequencer.Prefetch(DocumentSlot(collection->definition().id, ids.back()));
+      if (!request.retry) continue;
+      sessions.push_back(keys[2 * i + 1].assign(request.retry->session).append(4, '\0'));
+      services.sequencer.Prefetch(SessionSlot(sessions.back()));
+    }
+    if (collection != nullptr) {
+      collection->Prefetch(ids);
+      collection->Prefetch(sessions);
+    }
+    for (const auto& each : some) each->Run();
+  }
 }
 
 void Execution::Run() try {
@@ -368,8 +401,18 @@ void Execution::SubmitGroup() {
   group.clear();
   std::vector<Sequencer::Part> submissions;
   submissions.reserve(members.size());
-  for (const auto& member : members) submissions.push_back(member->grouped_->TakeSubmission());
-  const auto results = members.front()->services_.sequencer.SubmitEach(submissions);
+  std::vector<Draft*> drafts;
+  std::vector<size_t> entry_of;
+  for (const auto& member : members) {
+    if (drafts.empty() || !IsOn(kOneEntry) || !drafts.back()->Absorb(*member->grouped_)) {
+      drafts.push_back(member->grouped_.get());
+    }
+    entry_of.push_back(drafts.size() - 1);
+  }
+  for (Draft* draft : drafts) submissions.push_back(draft->TakeSubmission());
+  const auto of_entries = members.front()->services_.sequencer.SubmitEach(submissions);
+  std::vector<Sequenced> results;
+  for (const size_t entry : entry_of) results.push_back(of_entries[entry]);
   for (const auto& member : members | std::views::reverse) member->grouped_.reset();
   for (size_t i = 0; i < members.size(); ++i) {
     Execution& member = *members[i];

@@ -58,6 +58,7 @@ class Execution final : public Resumable {
   std::unique_ptr<Draft> NewDraft() const;
   bool MayJoinGroup(const Draft& draft, size_t statements) const;
   void JoinGroup();
+  static void RunStaged();
   static void SubmitGroup();
   static void ConfirmTogether(std::vector<std::shared_ptr<Execution>> members);
   std::unique_ptr<Action> Parse(size_t number);

@@ -93,6 +93,7 @@ class Sequencer {
   // Without a batch if the basis's snapshot holds the slot's latest value.
   Latest Find(const Basis& basis, std::string_view slot);
 
+  void Prefetch(std::string_view slot) const { overlay_.Prefetch(slot); }
   History& history() { return overlay_.history(); }
 
   // Also throws what its caller's `authorize` does.
