@@ -308,6 +308,9 @@ class ReplicaSet:
         return self
 
     def kill_all(self):
+        """All stop before any dies, or the others would elect a leader between two kills."""
+        for member in self.running():
+            member.pause()
         for member in self.running():
             member.kill()
 
