@@ -1,9 +1,10 @@
 """Fixtures that start sets. A failed test prints the end of every member's log."""
 
+import subprocess
 import uuid
 
 import pytest
-from harness import ReplicaSet
+from harness import ROOT, ReplicaSet
 from mirror_tools import Mirror
 from schedule import longest_first
 
@@ -65,6 +66,15 @@ def make_mirror(tmp_path):
     yield make
     for mirror in made:
         mirror.close()
+
+
+@pytest.fixture(scope="module")
+def older():
+    """The binary of the release that a rolling upgrade starts from."""
+    script = ROOT / "tools" / "older-release.sh"
+    result = subprocess.run([script], capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    return result.stdout.strip() or pytest.skip(result.stderr.strip())
 
 
 @pytest.hookimpl(trylast=True)

@@ -179,6 +179,15 @@ def test_dump_and_restore_keep_users_and_formats(members, tmp_path):
         assert members.client.admin.list_collection_names() == []
 
 
+@known_bug("KB725", "a dump by a user who may not read the users succeeds without them")
+def test_a_dump_has_the_users_or_fails(make_set, tmp_path):
+    members = make_locked_set(make_set, tmp_path, 1)
+    members.client.admin.command("createUser", "reader", pwd="first", roles=["readAnyDatabase"])
+    uri = "mongodb://reader:first@" + root_uri(members).partition("@")[2]
+    dump = subprocess.run(("mongodump", "--uri", uri, "--out", tmp_path / "dump"), timeout=TIMEOUT)
+    assert dump.returncode != 0 or (tmp_path / "dump" / "admin" / "system.users.bson").exists()
+
+
 def test_dump_and_restore_keep_validators_and_views(members, tmp_path):
     shop = members.client.shop
     schema = {"$jsonSchema": {"required": ["firm"]}}

@@ -44,6 +44,12 @@ QUERIES = [
 ]
 
 
+def unpack(name, folder):
+    with tarfile.open(FIXTURES / f"{name}.tar.xz") as archive:
+        archive.extractall(folder, filter="data")
+    return folder
+
+
 @contextlib.contextmanager
 def at_its_name(member):
     """Has the member listen where others look for it. One test on a machine does so at a time."""

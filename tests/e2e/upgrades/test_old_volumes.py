@@ -1,23 +1,16 @@
 """A member meets a `store/` or a `log/` from before stores saved their history."""
 
 import shutil
-import tarfile
 
 import pytest
 from harness import BINARY, wait_until
-from old_directories import FIXTURES
+from old_directories import unpack
 from replica_tools import reconfigure, status
 
 
 def attach(store, member):
     shutil.rmtree(member.dir / "store")
     shutil.copytree(store, member.dir / "store")
-
-
-def unpack(name, folder):
-    with tarfile.open(FIXTURES / f"{name}.tar.xz") as archive:
-        archive.extractall(folder, filter="data")
-    return folder
 
 
 def store_of_050(folder):
