@@ -1,7 +1,8 @@
 #include "member/cache_warmer.h"
 
-#include <thread>
+#include <sys/resource.h>
 
+#include <thread>
 #include <utility>
 
 #include "base/coding.h"
@@ -20,8 +21,8 @@ constexpr size_t kLargestEntryBytes = 256 << 10;  // A bulk change says little a
 constexpr size_t kBatchBytes = 1 << 20;
 constexpr auto kBatchTime = 20ms;
 constexpr auto kPatience = 1s;
-// Reads as quick as this found everything in memory, so a sample is enough for a while.
-constexpr auto kWarmRead = 10us;
+// If so many reads find everything in memory, it rests.
+constexpr int64_t kSampleReads = 64;
 constexpr auto kRestWhenWarm = 200ms;
 
 metrics::Counter warmed("underway_warmed_documents_total",
@@ -33,6 +34,12 @@ std::span<const effect::Writes> WritesOf(const effect::Entry& entry) {
     return transaction->parts;
   }
   return {};
+}
+
+int64_t BlocksFromDisk() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_inblock;
 }
 
 }  // namespace
@@ -67,12 +74,14 @@ void CacheWarmer::Read(const store::Snapshot& before, std::string_view batch) tr
   const auto overdue = [began] { return Clock::now() > began + kPatience; };
   const runtime::Task task(store_.scheduler(), runtime::Priority::kUpkeep, {.cancelled = overdue});
   int64_t reads = 0;
-  for (Reader payloads(batch); !payloads.done() && !overdue();) {
+  const auto in_memory = [blocks = BlocksFromDisk()] { return BlocksFromDisk() == blocks; };
+  const auto ended = [&] { return overdue() || (reads == kSampleReads && in_memory()); };
+  for (Reader payloads(batch); !payloads.done() && !ended();) {
     const effect::Entry entry = effect::Decode(payloads.Bytes());
     for (const effect::Writes& writes : WritesOf(entry)) {
       const store::CollectionView* collection = before.FindCollection(writes.collection);
       for (const effect::Write& write : writes.writes) {
-        if (collection == nullptr || write.kind == effect::Kind::kInsert || overdue()) continue;
+        if (collection == nullptr || write.kind == effect::Kind::kInsert || ended()) continue;
         store::Record record;
         collection->FindById(bson::Key(write.id()), record);
         ++reads;
@@ -80,9 +89,7 @@ void CacheWarmer::Read(const store::Snapshot& before, std::string_view batch) tr
     }
   }
   warmed.Add(reads);
-  if (const auto now = Clock::now(); reads == 0 || now - began < reads * kWarmRead) {
-    resume_at_ = now + kRestWhenWarm;
-  }
+  if (in_memory()) resume_at_ = Clock::now() + kRestWhenWarm;
 } catch (const Error&) {
   return;  // The store reports damage where it finds it.
 }
