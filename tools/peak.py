@@ -38,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--cores", type=int, default=5, help="for each member; the generator gets the rest")
     add("--shared-cores", type=int, default=0, help="further ones, which all members may use")
     add("--cache-gb", type=float, default=0, help="for each member; 0 for its default")
+    add("--log-mb", type=int, help="each member keeps this much log, and no older history")
     add("--rate", type=int, help="operations a second, one in six a write")
     add("--multiplex", type=int, default=0, help="as for `underway bench`; stock drivers do not")
     add("--seconds", type=float, default=15, help="of other steps, or before their job")
@@ -66,7 +67,8 @@ def measure(options: argparse.Namespace) -> Summary:
     used = options.members * options.cores
     shared = cores[used : used + options.shared_cores]
     slices = [cores[i : i + options.cores] + shared for i in range(0, used, options.cores)]
-    plain = Layout(options.scratch, options.port, slices, options.cache_gb)
+    flags = (f"--log-retention-mb={options.log_mb}",) if options.log_mb else ()
+    plain = Layout(options.scratch, options.port, slices, options.cache_gb, serve_flags=flags)
     sets = [(System("baseline", options.baseline), plain)] if options.baseline else []
     sets.append((System("underway", options.underway), plain))
     if options.locked:

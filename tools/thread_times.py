@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections import Counter
+from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,31 +12,39 @@ class ThreadTimes:
     """In seconds. Threads that have ended are left out."""
 
     elapsed: float
-    running: dict[str, float]
-    waiting: dict[str, float]  # For a core.
+    # By id and name: the time that it ran, and that it waited for a core.
+    threads: dict[tuple[str, str], tuple[float, float]]
 
     @staticmethod
     def read(pid: int) -> "ThreadTimes":
-        running: Counter[str] = Counter()
-        waiting: Counter[str] = Counter()
+        threads = {}
         for thread in Path(f"/proc/{pid}/task").iterdir():
             with contextlib.suppress(OSError):
                 name = (thread / "comm").read_text().strip()
                 ran, waited, _ = map(int, (thread / "schedstat").read_text().split())
-                running[name] += ran
-                waiting[name] += waited
-        return ThreadTimes(
-            time.monotonic(),
-            {name: nanos / 1e9 for name, nanos in running.items()},
-            {name: nanos / 1e9 for name, nanos in waiting.items()},
-        )
+                threads[thread.name, name] = (ran / 1e9, waited / 1e9)
+        return ThreadTimes(time.monotonic(), threads)
 
     def __sub__(self, earlier: "ThreadTimes") -> "ThreadTimes":
-        return ThreadTimes(
-            self.elapsed - earlier.elapsed,
-            {name: now - earlier.running.get(name, 0) for name, now in self.running.items()},
-            {name: now - earlier.waiting.get(name, 0) for name, now in self.waiting.items()},
-        )
+        threads = {}
+        for thread, (ran, waited) in self.threads.items():
+            had_run, had_waited = earlier.threads.get(thread, (0, 0))
+            threads[thread] = (ran - had_run, waited - had_waited)
+        return ThreadTimes(self.elapsed - earlier.elapsed, threads)
+
+    def by_name(self, part: int) -> dict[str, float]:
+        sums: dict[str, float] = defaultdict(float)
+        for (_, name), times in self.threads.items():
+            sums[name] += times[part]
+        return sums
+
+    @property
+    def running(self) -> dict[str, float]:
+        return self.by_name(0)
+
+    @property
+    def waiting(self) -> dict[str, float]:
+        return self.by_name(1)
 
     def cores(self) -> float:
         return sum(self.running.values()) / self.elapsed
