@@ -34,6 +34,7 @@ endif()
 # libraries are linked statically.
 add_library(libraries INTERFACE)
 foreach(name rocksdb snappy lz4 zstd bz2 z gflags bson-static-1.0 bidgcc000 pcre2-8 pcre2-32
+        icui18n icuuc icudata
         xxhash absl_raw_hash_set absl_hash absl_city absl_low_level_hash absl_time absl_time_zone
         absl_civil_time absl_strings absl_strings_internal absl_int128 absl_base
         absl_raw_logging_internal absl_spinlock_wait absl_throw_delegate)
@@ -61,11 +62,12 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
 endif()
 module(runtime base)
 module(bson runtime)
-module(expr bson)
+module(collation bson)
+module(expr collation)
 module(filter expr)
 module(project filter)
 module(update project)
-module(catalog bson)
+module(catalog collation)
 module(effect catalog)
 module(event effect update)
 module(coordinator effect)

@@ -62,6 +62,7 @@
   X(ExceededMemoryLimit, 146) \
   X(ViewDepthLimitExceeded, 165) \
   X(CommandNotSupportedOnView, 166) \
+  X(OptionNotSupportedOnView, 167) \
   X(InvalidPipelineOperator, 168) \
   X(CannotIndexParallelArrays, 171) \
   X(QueryPlanKilled, 175) \

@@ -48,6 +48,8 @@ void Catalog::Put(const std::shared_ptr<const Collection>& collection) {
   collections.Put(collection->ns, collection);
   retiring.Erase(collection->ns);
   if (!collection->retired.empty()) retiring.Put(collection->ns, collection);
+  collated.Erase(collection->ns);
+  if (collection->collator != nullptr) collated.Put(collection->ns, collection);
   expiring.Erase(collection->ns);
   const auto expires = [](const Index& index) {
     return index.spec.expire_after_seconds.has_value();
@@ -59,6 +61,7 @@ void Catalog::Erase(const std::string& ns) {
   if (const Collection* old = Find(ns)) indexes_digest -= DigestOf(*old);
   retiring.Erase(ns);
   expiring.Erase(ns);
+  collated.Erase(ns);
   collections.Erase(ns);
 }
 

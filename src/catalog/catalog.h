@@ -18,6 +18,7 @@
 #include "base/types.h"
 #include "bson/value.h"
 #include "catalog/write_block.h"
+#include "collation/fwd.h"
 
 namespace underway::catalog {
 
@@ -50,6 +51,9 @@ struct IndexSpec {
   std::optional<int64_t> expire_after_seconds;
   // Options that change nothing here, kept because clients compare them with what they asked for.
   bson::Document listed_options;
+  const collation::Collator* collator = nullptr;  // Of its keys and its partial filter.
+  bson::Document text;  // Of a text index only: weights, default_language and language_override.
+  bool keeps_marks = false;  // See index/marks.h. No index from before set version 7 does.
 };
 
 enum class IndexState {
@@ -76,7 +80,7 @@ struct Collection {
   CollectionId id = 0;
   std::string ns;              // "database.collection"
   Format format;               // Desired. A member's own may differ until it has migrated.
-  std::vector<Index> indexes;  // In order of id. The _id index is implied, and not listed.
+  std::vector<Index> indexes;  // In order of id. The _id index is usually implied.
   JobId migration = 0;         // The latest job that set `format`, if any.
   int64_t created_ms = 0;
   // Indexes that were replaced, and are not unique any more. A member maintains and uses its copy
@@ -85,11 +89,15 @@ struct Collection {
   bool keeps_images = false;  // Whether the log holds the document that each write replaces.
   // Any of `validator`, `validationLevel` and `validationAction`, as clients list them.
   bson::Document validation;
+  const collation::Collator* collator = nullptr;  // The default, which never changes.
 
   const Index* FindIndex(std::string_view name) const;
   // The uncommitted index that is to take the name over.
   const Index* FindSuccessor(std::string_view name) const;
   const Index* FindIndex(IndexId index) const;  // It may be retired.
+  // Documents are stored by the bytes of `_id`. Under a default collation, the first of `indexes`
+  // is named _id_, and keeps it unique and in order.
+  bool lists_id_index() const { return collator != nullptr; }
 };
 
 enum class JobKind { kIndex, kMigration };
@@ -136,9 +144,10 @@ struct Catalog {
   std::map<MemberId, uint64_t> verifications;           // How often each member has been verified.
   std::set<MemberId> aside;  // Who may stop serving, to migrate in place.
   uint64_t next_id = 1;
-  // These three follow from the collections.
+  // These four follow from the collections.
   Collections retiring;         // Those with retired indexes.
   Collections expiring;         // Those with a TTL index.
+  Collections collated;         // Those with a default collation.
   uint64_t indexes_digest = 0;  // Of the indexes that are committed or refuse duplicates.
 
   void Put(const std::shared_ptr<const Collection>& collection);

@@ -14,6 +14,7 @@ bool Equal(bson::View a, bson::View b) { return bson::Compare(a, b) == 0; }
 // Whether the two would hold the same entries and refuse the same writes.
 bool SameDefinition(const IndexSpec& a, const IndexSpec& b) {
   return Equal(a.key, b.key) && a.unique == b.unique && a.sparse == b.sparse &&
+         a.collator == b.collator && Equal(a.text, b.text) &&
          a.partial_filter.has_value() == b.partial_filter.has_value() &&
          (!a.partial_filter || Equal(*a.partial_filter, *b.partial_filter));
 }

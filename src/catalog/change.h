@@ -16,6 +16,7 @@ struct CreateCollection {
   std::optional<Format> format;  // Else the catalog's default.
   std::optional<bool> keeps_images;
   std::optional<bson::Document> validation;
+  const collation::Collator* collator = nullptr;
 };
 // Or a view.
 struct DropCollection {

@@ -3,8 +3,17 @@
 
 #include "bson/record.h"
 #include "catalog/change.h"
+#include "collation/spec.h"
 
 namespace underway::catalog {
+
+// A collator is stored as its spec, and the simple one as nothing.
+void CollationField(const collation::Collator*& collator, auto&& field) {
+  std::optional<bson::Document> spec;
+  if (collator != nullptr) spec.emplace(collation::SpecOf(collator));
+  field("collation", spec);
+  if (spec && collator == nullptr) collator = collation::Load(*spec);
+}
 
 void Fields(Format& format, auto&& field) {
   field("version", format.version);
@@ -20,6 +29,9 @@ void Fields(IndexSpec& spec, auto&& field) {
   field("partialFilter", spec.partial_filter);
   field("expireAfterSeconds", spec.expire_after_seconds);
   field("listedOptions", spec.listed_options);
+  CollationField(spec.collator, field);
+  field("text", spec.text);
+  field("keepsMarks", spec.keeps_marks);
 }
 
 void Fields(Index& index, auto&& field) {
@@ -41,6 +53,7 @@ void Fields(Collection& collection, auto&& field) {
   field("retired", collection.retired);
   field("images", collection.keeps_images);
   field("validation", collection.validation);
+  CollationField(collection.collator, field);
 }
 
 void Fields(Job& job, auto&& field) {
@@ -82,6 +95,7 @@ void Fields(CreateCollection& change, auto&& field) {
   field("format", change.format);
   field("images", change.keeps_images);
   field("validation", change.validation);
+  CollationField(change.collator, field);
 }
 
 void Fields(SetView& change, auto&& field) {

@@ -15,8 +15,10 @@ struct Variables::Frame {
   MemoryCharge memory;
 };
 
-Variables Variables::FromLet(bson::View let, int64_t now_millis) {
+Variables Variables::FromLet(bson::View let, int64_t now_millis,
+                             const collation::Collator* collator) {
   Variables now(now_millis);
+  now.collator_ = collator;
   if (let.empty()) return now;
   Arena arena;
   std::vector<bson::Element> values;

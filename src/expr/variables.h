@@ -1,4 +1,5 @@
-// The variables that a command gives its expressions: those of `let`, and $$NOW.
+// The variables that a command gives its expressions: those of `let`, and $$NOW. Its collation
+// goes with them, since it reaches the same places.
 //
 // They are constants, substituted when an expression is parsed. Copies are cheap.
 #pragma once
@@ -11,6 +12,7 @@
 
 #include "base/types.h"
 #include "bson/value.h"
+#include "collation/fwd.h"
 
 namespace underway::expr {
 
@@ -20,10 +22,18 @@ class Variables {
   Variables() = default;
 
   // Evaluates a command's `let`, which may be empty.
-  static Variables FromLet(bson::View let, int64_t now_millis = WallMillis());
+  static Variables FromLet(bson::View let, int64_t now_millis = WallMillis(),
+                           const collation::Collator* collator = nullptr);
 
   // These variables, shadowed by `values`. A value may be missing.
   Variables With(std::span<const bson::Element> values) const;
+
+  Variables Collated(const collation::Collator* collator) const {
+    Variables result = *this;
+    result.collator_ = collator;
+    return result;
+  }
+  const collation::Collator* collator() const { return collator_; }
 
   // The value lives as long as this object.
   std::optional<bson::Value> Find(std::string_view name) const;
@@ -37,6 +47,7 @@ class Variables {
 
   std::shared_ptr<const Frame> frame_;
   int64_t now_millis_ = WallMillis();
+  const collation::Collator* collator_ = nullptr;
 };
 
 // Throws unless users may define a variable of this name.

@@ -34,6 +34,8 @@ class Filter {
 
   // Throws on a malformed filter, and names any operator that is not supported.
   static Filter Parse(bson::View spec, const expr::Variables& variables = {});
+  // With a further condition, in the simple collation, which is tried before any $expr of `spec`.
+  static Filter ParseGuarded(bson::View guard, bson::View spec, const expr::Variables& variables);
 
   // Throws only if a $expr fails, a regular expression exceeds its bound on work, or the current
   // Operation reaches a limit. The first two are ignored if the other conditions decide, since an

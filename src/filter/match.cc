@@ -8,6 +8,7 @@
 #include "base/operation.h"
 #include "bson/compare.h"
 #include "bson/fields.h"
+#include "collation/collator.h"
 #include "expr/arena.h"
 #include "filter/clause_table.h"
 #include "filter/filter.h"
@@ -71,14 +72,16 @@ bool MatchesExpression(const expr::Expression& expression, bson::View document) 
 
 // Values of different ranks never compare, and NaN compares only with itself. MinKey and MaxKey
 // are the exceptions: they compare with everything.
-bool Compares(Op op, Value value, Value operand) {
+bool Compares(const Node& node, Value value) {
+  const Op op = node.op;
+  const Value operand = node.operand;
   if (!operand.is(Type::kMinKey) && !operand.is(Type::kMaxKey)) {
     if (value.type() != operand.type() && RankOf(value.type()) != RankOf(operand.type())) {
       return false;
     }
     if (op != Op::kEq && IsNaN(value) != IsNaN(operand)) return false;
   }
-  const int order = Compare(value, operand);
+  const int order = collation::Compare(value, operand, node.collator);
   if (order == 0) return op == Op::kEq || op == Op::kLte || op == Op::kGte;
   return order < 0 ? op == Op::kLt || op == Op::kLte : op == Op::kGt || op == Op::kGte;
 }
@@ -209,10 +212,10 @@ bool Accepts(const Node& node, Value value) {
     case Op::kLte:
     case Op::kGt:
     case Op::kGte:
-      return Compares(node.op, expr::OrNull(value), node.operand);
+      return Compares(node, expr::OrNull(value));
     case Op::kIn:
       if (std::ranges::binary_search(node.compiled->values, expr::OrNull(value),
-                                     bson::ValueLess())) {
+                                     collation::Less{node.collator})) {
         return true;
       }
       [[fallthrough]];

@@ -70,6 +70,8 @@ struct Node {
   bson::Value operand;    // of a comparison
   std::vector<Node> children;
   std::shared_ptr<const Compiled> compiled;
+  // Of a comparison, a kIn or a kExpr. Null if no collation can affect it.
+  const collation::Collator* collator = nullptr;
 
   bool has_path() const { return op > Op::kExpr; }
 

@@ -1,12 +1,14 @@
 #include "filter/operands.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/error.h"
 #include "bson/compare.h"
 #include "bson/fields.h"
 #include "bson/json.h"
+#include "collation/collator.h"
 #include "expr/number.h"
 #include "filter/filter.h"
 
@@ -96,11 +98,15 @@ Compiled CompileIn(const bson::Element& operand) {
       compiled.values.push_back(value);
     }
   }
-  std::ranges::sort(compiled.values, bson::ValueLess());
-  const auto repeats =
-      std::ranges::unique(compiled.values, [](Value a, Value b) { return Compare(a, b) == 0; });
-  compiled.values.erase(repeats.begin(), repeats.end());
+  SortValues(compiled, nullptr);
   return compiled;
+}
+
+void SortValues(Compiled& list, const collation::Collator* collator) {
+  const collation::Less less{collator};
+  std::ranges::sort(list.values, less);
+  const auto repeats = std::ranges::unique(list.values, std::not_fn(less));
+  list.values.erase(repeats.begin(), repeats.end());
 }
 
 Compiled CompileType(const bson::Element& operand) {

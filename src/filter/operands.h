@@ -24,4 +24,7 @@ Compiled CompileSize(const bson::Element& operand);
 Compiled CompileMod(const bson::Element& operand);
 Compiled CompileBits(const bson::Element& operand);
 
+// Puts the values of a $in in order, and keeps one of those that are equal.
+void SortValues(Compiled& list, const collation::Collator* collator);
+
 }  // namespace underway::filter

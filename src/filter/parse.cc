@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "bson/fields.h"
+#include "collation/collator.h"
 #include "expr/path.h"
 #include "filter/clause_table.h"
 #include "filter/filter.h"
@@ -312,6 +313,19 @@ class Parser {
   size_t outer_path_bytes_;
 };
 
+// Only nodes that a collation can affect get it, so that the others keep every fast path.
+void Collate(Node& node, const collation::Collator* collator) {
+  for (Node& child : node.children) Collate(child, collator);
+  if (node.op == Op::kIn && std::ranges::any_of(node.compiled->values, collation::HasString)) {
+    Compiled list = *node.compiled;
+    SortValues(list, collator);
+    node = CompiledNode(Op::kIn, node.path, std::move(list));
+    node.collator = collator;
+  } else if (node.op == Op::kExpr || collation::HasString(node.operand)) {
+    node.collator = collator;
+  }
+}
+
 void AddNodeFields(const Node& node, expr::FieldSet& fields) {
   if (node.has_path()) return fields.AddPath(node.path);
   if (node.op == Op::kExpr) return node.compiled->expression->AddFields(fields);
@@ -333,10 +347,22 @@ bool TestsElement(View condition) {
 }
 
 Filter Filter::Parse(View spec, const expr::Variables& variables) {
+  return ParseGuarded({}, spec, variables);
+}
+
+Filter Filter::ParseGuarded(View guard, View spec, const expr::Variables& variables) {
   Filter filter;
   filter.spec_ = spec;
   MemoryCharge memory;
   filter.root_ = Parser(&variables, memory).Document(spec);
+  if (variables.collator() != nullptr) Collate(filter.root_, variables.collator());
+  if (!guard.empty()) {
+    const expr::Variables simple = variables.Collated(nullptr);
+    Junction both(Op::kAnd);
+    both.Add(Parser(&simple, memory).Document(guard));
+    both.Add(std::move(filter.root_));
+    filter.root_ = both.Finish();
+  }
   filter.memory_ = std::move(memory).Share();
   AddClauseTables(filter.root_);
   return filter;

@@ -102,23 +102,30 @@ Error UnindexableError(Unindexable why, std::string_view index_name) {
       return {Code{16746}, fmt::format("a number in a path of index {} names both an array's "
                                        "position and a field of one of its elements",
                                        index_name)};
+    case Unindexable::kLanguageNotString:
+      return {Code{17261}, fmt::format("a language in index {} must be a string", index_name)};
+    case Unindexable::kUnknownLanguage:
+      return {Code{17262}, fmt::format("language override unsupported in index {}", index_name)};
+    case Unindexable::kArrayBesideText:
+      return {Code{201}, fmt::format("only the text of index {} may be in an array", index_name)};
     case Unindexable::kNo:
       break;
   }
   UNREACHABLE();
 }
 
-KeyGenerator::KeyGenerator(bson::View pattern)
-    : pattern_(std::make_shared<const bson::Document>(pattern)) {
+KeyGenerator::KeyGenerator(bson::View pattern, const collation::Collator* collator)
+    : pattern_(std::make_shared<const bson::Document>(pattern)), collator_(collator) {
   for (const bson::Element& element : *pattern_) fields_.push_back(ParseField(element));
   CHECK(fields_.size() <= kMaxFields);
   dotted_ = std::ranges::any_of(fields_, &KeyField::dotted);
 }
 
-KeyGenerator::KeyGenerator(const catalog::IndexSpec& spec) : KeyGenerator(spec.key.view()) {
+KeyGenerator::KeyGenerator(const catalog::IndexSpec& spec)
+    : KeyGenerator(spec.key.view(), spec.collator) {
   least_only_ = false;
   sparse_ = spec.sparse;
-  if (spec.partial_filter) partial_ = PartialFilter::For(*spec.partial_filter);
+  if (spec.partial_filter) partial_ = PartialFilter::For(*spec.partial_filter, collator_);
   for (const KeyField& field : fields_) read_.AddPath(field.path);
 }
 

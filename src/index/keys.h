@@ -24,13 +24,25 @@
 #include "catalog/catalog.h"
 #include "index/partial_filter.h"
 
+namespace underway::text {
+class Definition;
+}
+
 namespace underway::index {
 
 // A document past either limit cannot be indexed. Equal keys count once.
 inline constexpr size_t kMaxKeysPerDocument = 100'000;
 inline constexpr size_t kMaxKeyBytesPerDocument = size_t{64} << 20;
 
-enum class Unindexable : uint8_t { kNo, kParallelArrays, kTooManyKeys, kAmbiguousPosition };
+enum class Unindexable : uint8_t {
+  kNo,
+  kParallelArrays,
+  kTooManyKeys,
+  kAmbiguousPosition,
+  kLanguageNotString,
+  kUnknownLanguage,
+  kArrayBesideText
+};
 
 // The error for a write or a build that meets such a document.
 Error UnindexableError(Unindexable why, std::string_view index_name);
@@ -104,7 +116,7 @@ class KeyGenerator {
  public:
   explicit KeyGenerator(const catalog::IndexSpec& spec);
   // For a sort order, such as {a: 1, b: -1}: keeps only the least key.
-  explicit KeyGenerator(bson::View pattern);
+  explicit KeyGenerator(bson::View pattern, const collation::Collator* collator = nullptr);
 
   // Replaces the contents of `out`. Only `limits` can make it throw, or give up and return false.
   bool Generate(bson::View document, Keys& out, const Limits& limits = {}) const;
@@ -115,7 +127,8 @@ class KeyGenerator {
 
   // The values behind one of the document's keys, such as {a: 1, "b.c": null}, for messages.
   bson::Document KeyValues(bson::View document, std::string_view key) const;
-  // The same from a key alone, so that numbers may come back in another type.
+  // The same from a key alone, so that numbers may come back in another type, and a collated string
+  // as its sort key in hexadecimal.
   bson::Document KeyValues(std::string_view key) const;
 
   // The size of the key at the start of `bytes`, such as an entry that goes on with a document key.
@@ -124,12 +137,18 @@ class KeyGenerator {
   bson::View pattern() const { return *pattern_; }
   const std::vector<KeyField>& fields() const { return fields_; }
   bool dotted() const { return dotted_; }
+  // Whether its entries can stand for the indexed fields: see index/hint.h.
+  bool decodable() const { return !dotted_ && collator_ == nullptr; }
+  const collation::Collator* collator() const { return collator_; }
+  // Null unless it is a text index.
+  const text::Definition* text() const { return text_.get(); }
   bool sparse() const { return sparse_; }
   // Null unless the index is partial.
   const PartialFilter* partial() const { return partial_.get(); }
 
  private:
   bool FindHeads(bson::View document, std::vector<Slot>& slots) const;
+  bool GenerateText(bson::View document, Keys& out, const Limits& limits) const;
   bool Expand(Keys& out, const Limits& limits) const;
   void Emit(std::span<const Slot> slots, Keys& out) const;
   Unindexable EmitAll(ArrayExpansion& expansion, size_t most_bytes, Keys& out) const;
@@ -139,6 +158,8 @@ class KeyGenerator {
   std::shared_ptr<const bson::Document> pattern_;
   std::vector<KeyField> fields_;
   std::shared_ptr<const PartialFilter> partial_;
+  std::shared_ptr<const text::Definition> text_;
+  const collation::Collator* collator_;
   expr::FieldSet read_;  // By `fields_`.
   bool sparse_ = false;
   bool dotted_ = false;

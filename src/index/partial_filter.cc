@@ -54,24 +54,27 @@ std::optional<bool> PartialFilter::Together::Matches(const filter::Node& root,
   return static_cast<bool>(answers_[found - roots_.begin()]);
 }
 
-std::shared_ptr<const PartialFilter> PartialFilter::For(bson::View spec) {
+std::shared_ptr<const PartialFilter> PartialFilter::For(bson::View spec,
+                                                        const collation::Collator* collator) {
   static std::mutex mutex;
-  static absl::flat_hash_map<uint64_t, std::weak_ptr<const PartialFilter>> known;
+  static absl::flat_hash_map<std::pair<uint64_t, const void*>, std::weak_ptr<const PartialFilter>>
+      known;
   static size_t swept_at = 0;
   const std::lock_guard lock(mutex);
   if (known.size() > 2 * swept_at) {
     absl::erase_if(known, [](const auto& item) { return item.second.expired(); });
     swept_at = known.size();
   }
-  std::weak_ptr<const PartialFilter>& place = known[Checksum(spec.bytes())];
+  std::weak_ptr<const PartialFilter>& place = known[{Checksum(spec.bytes()), collator}];
   std::shared_ptr<const PartialFilter> filter = place.lock();
   if (!filter || filter->spec_.bytes() != spec.bytes()) {
-    place = filter = std::make_shared<const PartialFilter>(spec);
+    place = filter = std::make_shared<const PartialFilter>(spec, collator);
   }
   return filter;
 }
 
-PartialFilter::PartialFilter(bson::View spec) : spec_(spec) {
+PartialFilter::PartialFilter(bson::View spec, const collation::Collator* collator)
+    : spec_(spec), collator_(collator) {
   std::shared_ptr<const filter::Filter> parsed = Parsed();
   conditions_ = CountConditions(parsed->root());
   const size_t bytes = spec.bytes().size();
@@ -92,7 +95,8 @@ std::shared_ptr<const filter::Filter> PartialFilter::Parsed() const {
   if (kept_) return kept_;
   Operation unlimited;
   const Operation::Scope scope(unlimited);
-  return std::make_shared<const filter::Filter>(filter::Filter::Parse(spec_));
+  return std::make_shared<const filter::Filter>(
+      filter::Filter::Parse(spec_, expr::Variables().Collated(collator_)));
 }
 
 bool PartialFilter::Matches(bson::View document) const {

@@ -47,9 +47,10 @@ class PartialFilter {
     std::vector<bool> answers_;  // Empty until one is wanted.
   };
 
-  static std::shared_ptr<const PartialFilter> For(bson::View spec);
+  static std::shared_ptr<const PartialFilter> For(bson::View spec,
+                                                  const collation::Collator* collator = nullptr);
 
-  explicit PartialFilter(bson::View spec);
+  explicit PartialFilter(bson::View spec, const collation::Collator* collator = nullptr);
   ~PartialFilter();
   PartialFilter(const PartialFilter&) = delete;
   PartialFilter& operator=(const PartialFilter&) = delete;
@@ -68,6 +69,7 @@ class PartialFilter {
   size_t BytesVisited(bson::View document) const;
 
   const bson::Document spec_;
+  const collation::Collator* const collator_;
   std::shared_ptr<const filter::Filter> kept_;
   size_t conditions_ = 0;
   expr::FieldSet fields_;

@@ -49,6 +49,10 @@ class Table {
   Kind kind() const { return kind_; }
   const store::IndexView* index() const { return index_; }  // null unless kIndex
   std::span<const index::KeyField> fields() const;
+  // Documents are stored in the simple collation.
+  const collation::Collator* collator() const {
+    return index_ != nullptr ? index_->generator->collator() : nullptr;
+  }
   bool multikey(size_t field) const { return (multikey_ >> field & 1) != 0; }
   bool any_multikey() const { return multikey_ != 0; }
   bool by_id() const { return index_ == nullptr && !cluster_; }
@@ -79,6 +83,7 @@ struct Goal {
   // For distinct: one document for each value at this path is enough.
   std::string_view distinct_path;
   bool distinct_elements = false;  // an array there stands for its elements, and repeats do no harm
+  const collation::Collator* collator = nullptr;
 };
 
 using FieldBounds = absl::InlinedVector<Intervals, 2>;

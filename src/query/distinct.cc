@@ -9,6 +9,7 @@
 #include "bson/builder.h"
 #include "bson/key.h"
 #include "bson/representative.h"
+#include "collation/collator.h"
 #include "expr/path.h"
 #include "filter/path.h"
 #include "query/cost.h"
@@ -29,6 +30,10 @@ constexpr int64_t kReadBeforeEstimate = 500;
 
 class ValueSet {
  public:
+  explicit ValueSet(const collation::Collator* collator) : collator_(collator) {}
+
+  const collation::Collator* collator() const { return collator_; }
+
   // Returns whether the document has any value at the path.
   bool AddAll(bson::View document, std::string_view path) {
     const auto [head, rest] = filter::SplitPath(path);
@@ -70,7 +75,7 @@ class ValueSet {
  private:
   void Add(bson::Value value) {
     key_.clear();
-    bson::AppendKey(key_, value);
+    collation::AppendKey(key_, value, collator_);
     settled_ = settled_ && bson::IsMostPreferred(value);
     if (const auto [kept, added] = values_.try_emplace(key_, value); !added) {
       if (bson::IsPreferred(value, kept->second)) kept->second = bson::OwnedValue(value);
@@ -81,6 +86,7 @@ class ValueSet {
     if (bytes_ > bson::kMaxDocumentBytes) Fail(Code{17217}, "distinct too big, 16mb cap");
   }
 
+  const collation::Collator* collator_;
   std::map<std::string, bson::OwnedValue> values_;
   std::string key_;
   size_t bytes_ = 0;
@@ -91,7 +97,8 @@ class ValueSet {
 // Lets each thread of a scan collect its own values.
 class Collector : public Reducer {
  public:
-  explicit Collector(std::string_view path) : path_(path) {
+  Collector(std::string_view path, const collation::Collator* collator)
+      : values(collator), path_(path) {
     if (path.empty()) Fail(Code{40352}, "the key of distinct cannot be empty");
   }
 
@@ -104,7 +111,7 @@ class Collector : public Reducer {
  private:
   class Subset : public Part {
    public:
-    explicit Subset(Collector& whole) : whole_(whole) {}
+    explicit Subset(Collector& whole) : whole_(whole), own_(whole.values.collator()) {}
 
     bool Add(bson::View document, Operation& /*op*/) override {
       own_.AddAll(document, whole_.path_);
@@ -138,7 +145,7 @@ bool ScanIsCheaper(const store::CollectionView& collection, std::string_view pat
 
 bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                         std::string_view path, Query query, Operation& op) {
-  Collector collector(path);
+  Collector collector(path, query.collator);
   expr::FieldSet fields;
   fields.AddPath(path);
   query.fields = &fields;
@@ -162,8 +169,9 @@ bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::st
   return collector.values.Finish();
 }
 
-bson::Document Distinct(Stream& documents, std::string_view path, Operation& op) {
-  Collector collector(path);
+bson::Document Distinct(Stream& documents, std::string_view path, Operation& op,
+                        const collation::Collator* collator) {
+  Collector collector(path, collator);
   while (const auto document = documents.Next(op)) collector.values.AddAll(*document, path);
   return collector.values.Finish();
 }

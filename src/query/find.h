@@ -49,6 +49,8 @@ struct Query {
   std::span<const std::string> join_paths;
   // Refuses a hinted index that may lack a match. MongoDB would leave such a match out.
   bool strict_hint = false;
+  // Of the sort, and of distinct values. The filter must have been parsed with it.
+  const collation::Collator* collator = nullptr;
 };
 
 struct Stats {
@@ -82,7 +84,8 @@ int64_t Count(std::shared_ptr<const store::Snapshot> snapshot, std::string_view 
 // The distinct values at the dotted `path`, in order, as the bytes of a BSON array.
 bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                         std::string_view path, Query query, Operation& op);
-bson::Document Distinct(Stream& documents, std::string_view path, Operation& op);
+bson::Document Distinct(Stream& documents, std::string_view path, Operation& op,
+                        const collation::Collator* collator = nullptr);
 
 // How many plans in this process have read the index with this catalog id, for $indexStats. The
 // _id index goes by its collection's id. The count restarts whenever the catalog's time for it,

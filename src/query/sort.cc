@@ -51,7 +51,8 @@ void CheckSortOrder(bson::View order) {
   }
 }
 
-SortKey::SortKey(bson::View order) : generator_(Checked(order)) {}
+SortKey::SortKey(bson::View order, const collation::Collator* collator)
+    : generator_(Checked(order), collator) {}
 
 std::string_view SortKey::Of(bson::View document) {
   generator_.Generate(document, keys_, {.op = Operation::Current()});

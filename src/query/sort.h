@@ -25,7 +25,7 @@ void CheckSortOrder(bson::View order);
 class SortKey {
  public:
   // Checks `order` and keeps a copy.
-  explicit SortKey(bson::View order);
+  explicit SortKey(bson::View order, const collation::Collator* collator = nullptr);
 
   // Valid until the next call. Throws for parallel arrays.
   std::string_view Of(bson::View document);

@@ -70,6 +70,7 @@ struct Target {
   // stored, so a store that is opened buffers everything.
   std::optional<std::string> skip_from;
   std::optional<Slice> slice;
+  std::string key_version;  // The index::KeyVersion that its entries were made with.
 
   bool operator==(const Target&) const = default;
 };

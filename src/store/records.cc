@@ -24,6 +24,7 @@ void Fields(Target& target, auto&& field) {
   field("side", target.side);
   field("frozen", target.frozen);
   field("slice", target.slice);
+  field("keyVersion", target.key_version);
 }
 
 void Fields(Copy& copy, auto&& field) {

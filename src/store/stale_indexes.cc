@@ -1,8 +1,37 @@
 #include "store/stale_indexes.h"
 
+#include <algorithm>
+
 #include "base/logging.h"
+#include "index/key_version.h"
 
 namespace underway::store {
+namespace {
+
+// The builds of a collection may share their files, so all of them start again with any one.
+void DropOtherKeyVersions(Store& store, const CollectionView& collection) {
+  const catalog::Collection& definition = collection.definition();
+  const std::vector<Target>& targets = collection.layout().live.targets;
+  const auto differs = [&](const Target& target) {
+    return target.kind == TargetKind::kIndex &&
+           target.key_version != index::KeyVersion(definition.FindIndex(target.index)->spec);
+  };
+  const bool builds_differ = std::ranges::any_of(targets, [&](const Target& target) {
+    return target.mode != Mode::kDirect && differs(target);
+  });
+  for (const Target& target : targets) {
+    if (differs(target)) {
+      const catalog::IndexSpec& spec = definition.FindIndex(target.index)->spec;
+      LogWarning("the index {} of {} was made with {}, and this release has {}: it is built again",
+                 spec.name, definition.ns, target.key_version, index::KeyVersion(spec));
+    } else if (!builds_differ || target.mode == Mode::kDirect) {
+      continue;
+    }
+    store.Run([&](Step& step) { step.AbandonIndex(target.prefix); });
+  }
+}
+
+}  // namespace
 
 bool IsStale(const CollectionView& collection, const BoundTarget& bound) {
   const index::KeyGenerator* generator = bound.function->generator();
@@ -25,6 +54,9 @@ bool IsStale(const CollectionView& collection, const BoundTarget& bound) {
 }
 
 void DropStaleIndexes(Store& store) {
+  for (const auto opened = store.Current(); const CollectionView& each : opened->collections()) {
+    DropOtherKeyVersions(store, each);
+  }
   const std::shared_ptr<const Snapshot> snapshot = store.Current();
   for (const CollectionView& collection : snapshot->collections()) {
     for (const BoundTarget& bound : collection.targets()) {

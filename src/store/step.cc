@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/ranges.h"
+#include "index/key_version.h"
 #include "store/batch.h"
 #include "store/step_edits.h"
 
@@ -85,16 +86,19 @@ Copy Step::NewCopy(const catalog::Format& format, Mode mode) {
   return copy;
 }
 
-void Step::AddIndex(Copy& copy, catalog::IndexId index, Mode mode) {
+void Step::AddIndex(Copy& copy, const catalog::Index& index, Mode mode) {
   copy.targets.push_back(NewTarget(TargetKind::kIndex, Family::kIndexes, mode));
-  copy.targets.back().index = index;
+  copy.targets.back().index = index.id;
+  copy.targets.back().key_version = index::KeyVersion(index.spec);
 }
 
 Prefix Step::BeginIndex(catalog::CollectionId collection, catalog::IndexId index, Prefix reserved) {
   Layout& edited = Edit(collection);
-  if (before_->FindCollection(collection)->definition().FindIndex(index) == nullptr) Gone("index");
+  const catalog::Index* definition =
+      before_->FindCollection(collection)->definition().FindIndex(index);
+  if (definition == nullptr) Gone("index");
   RequireIdle(edited.live.FindIndex(index) == nullptr);
-  AddIndex(edited.live, index, Mode::kBuffer);
+  AddIndex(edited.live, *definition, Mode::kBuffer);
   if (reserved) edited.live.targets.back().prefix = reserved;
   return edited.live.targets.back().prefix;
 }
@@ -109,8 +113,9 @@ void Step::BeginCopy(catalog::CollectionId collection, const catalog::Format& fo
 void Step::ExtendCopy(catalog::CollectionId collection) {
   Layout& edited = Edit(collection);
   if (!edited.next) Gone("copy");
+  const catalog::Collection& definition = before_->FindCollection(collection)->definition();
   for (const catalog::IndexId index : edited.MissingIndexes()) {
-    AddIndex(*edited.next, index, Mode::kBuffer);
+    AddIndex(*edited.next, *definition.FindIndex(index), Mode::kBuffer);
   }
 }
 
@@ -192,7 +197,11 @@ void Step::Switch(catalog::CollectionId collection) {
 void Step::AbandonIndex(Prefix target) {
   Layout& edited = Edit(Owner(target));
   CHECK(edited.live.Find(target)->kind == TargetKind::kIndex);
-  std::erase_if(edited.live.targets, [&](const Target& each) { return each.prefix == target; });
+  const auto is_of_index = [index = edited.live.Find(target)->index](const Target& each) {
+    return each.index == index;
+  };
+  std::erase_if(edited.live.targets, is_of_index);
+  if (edited.next) std::erase_if(edited.next->targets, is_of_index);
 }
 
 void Step::AbandonCopy(catalog::CollectionId collection) {
@@ -247,7 +256,7 @@ void Step::FollowDefinition(const catalog::Collection& definition, const Collect
     const catalog::Job* job = edits_->catalog->FindJob(index.job);
     const bool held = job != nullptr && (job->paused || job->docs_per_second != 0);
     if (edited.live.FindIndex(index.id) == nullptr && (empty || !held)) {
-      AddIndex(edited.live, index.id, Mode::kDirect);
+      AddIndex(edited.live, index, Mode::kDirect);
     }
   }
   if (!empty && !Fill(definition, edited.live, std::span(targets).subspan(known)))

@@ -141,7 +141,7 @@ class Step {
   Prefix NewPrefix(Family family);
   Target NewTarget(TargetKind kind, Family family, Mode mode);
   Copy NewCopy(const catalog::Format& format, Mode mode);
-  void AddIndex(Copy& copy, catalog::IndexId index, Mode mode);
+  void AddIndex(Copy& copy, const catalog::Index& index, Mode mode);
   void FollowDefinition(const catalog::Collection& definition, const CollectionView* before);
 
   std::shared_ptr<const Snapshot> before_;

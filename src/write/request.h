@@ -39,6 +39,8 @@ struct Statement {
   bson::View projection;  // Of the image. It only tells one request from another.
   bool bypasses_validator = false;
   std::string_view pass;  // Of a write block.
+  bson::View collation;   // Empty for the collection's default.
+  bson::View guard;       // A further filter, in the simple collation.
 };
 
 // As a command's comment, which every driver can send, it sets Request::may_run_as_job.

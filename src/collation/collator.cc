@@ -1,0 +1,115 @@
+#include "collation/collator.h"
+
+#include <absl/container/fixed_array.h>
+#include <fmt/format.h>
+#include <unicode/ucol.h>
+#include <unicode/ustring.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/coding.h"
+
+namespace underway::collation {
+namespace {
+
+using bson::Type;
+using bson::Value;
+
+bool IsString(Value value) { return value.is(Type::kString) || value.is(Type::kSymbol); }
+bool IsNested(Value value) { return value.is(Type::kDocument) || value.is(Type::kArray); }
+
+int Sign(std::strong_ordering order) { return int{order > 0} - int{order < 0}; }
+
+}  // namespace
+
+void Collator::Close::operator()(UCollator* icu) const { ucol_close(icu); }
+
+Collator::Collator(Icu icu, bson::Document spec) : icu_(std::move(icu)), spec_(std::move(spec)) {}
+
+// ICU's version of one collator has not always changed with its keys, so the library's counts too.
+std::string Collator::KeyVersion() const {
+  UVersionInfo rules;
+  ucol_getVersion(icu_.get(), rules);
+  return fmt::format("ICU " U_ICU_VERSION " rules {}", fmt::join(rules, "."));
+}
+
+int Collator::Compare(Value a, Value b) const {
+  if (IsNested(a) && a.type() == b.type()) {
+    return CompareFields(a.AsView(), b.AsView(), a.is(Type::kDocument));
+  }
+  if (!IsString(a) || !IsString(b)) return bson::Compare(a, b);
+  const std::string_view left = a.AsString(), right = b.AsString();
+  UErrorCode status = U_ZERO_ERROR;
+  const int order = ucol_strcollUTF8(icu_.get(), left.data(), static_cast<int32_t>(left.size()),
+                                     right.data(), static_cast<int32_t>(right.size()), &status);
+  CHECK(U_SUCCESS(status));
+  return order;
+}
+
+// As bson::Compare. Folding both would cost their whole size, however early they differ.
+int Collator::CompareFields(bson::View a, bson::View b, bool named) const {
+  auto left = a.begin();
+  auto right = b.begin();
+  for (; left != a.end() && right != b.end(); ++left, ++right) {
+    int order = Sign(RankOf(left->value.type()) <=> RankOf(right->value.type()));
+    if (order == 0 && named) order = Sign(left->name <=> right->name);
+    if (order == 0) order = Compare(left->value, right->value);
+    if (order != 0) return order;
+  }
+  return Sign((left != a.end()) <=> (right != b.end()));
+}
+
+// With the zero that ends it. Malformed UTF-8 counts as U+FFFD, as in a comparison.
+void Collator::AppendSortKey(std::string_view text, std::string& out) const {
+  constexpr UChar32 kReplacement = 0xfffd;
+  const auto bytes = static_cast<int32_t>(text.size());
+  absl::FixedArray<UChar, 256> wide(text.size() + 1);
+  int32_t length = 0;
+  UErrorCode status = U_ZERO_ERROR;
+  u_strFromUTF8WithSub(wide.data(), bytes + 1, &length, text.data(), bytes, kReplacement, nullptr,
+                       &status);
+  CHECK(U_SUCCESS(status));
+  const size_t start = out.size();
+  const auto write = [&](int32_t room) {
+    out.resize(start + room);
+    return ucol_getSortKey(icu_.get(), wide.data(), length,
+                           reinterpret_cast<uint8_t*>(out.data() + start), room);
+  };
+  const int32_t guess = 2 * bytes + 16;
+  const int32_t size = write(guess);
+  CHECK(size > 0);
+  if (size > guess) write(size);
+  out.resize(start + size);
+}
+
+void Collator::AppendFolded(Value value, std::string& out) const {
+  if (!IsString(value) && !IsNested(value)) return void(out += value.bytes());
+  const size_t start = out.size();
+  PutFixed<uint32_t>(out, 0);
+  if (IsString(value)) {
+    AppendSortKey(value.AsString(), out);
+    return StoreAt(&out[start], static_cast<uint32_t>(out.size() - start - sizeof(uint32_t)));
+  }
+  for (const auto& [name, field] : value.AsView()) {
+    PutFixed(out, field.type());
+    out.append(name).push_back('\0');
+    AppendFolded(field, out);
+  }
+  out.push_back('\0');
+  StoreAt(&out[start], static_cast<uint32_t>(out.size() - start));
+}
+
+Value Collator::Fold(Value value, std::string& buffer) const {
+  if (!HasString(value)) return value;
+  buffer.clear();
+  AppendFolded(value, buffer);
+  return {value.type(), buffer};
+}
+
+bool HasString(Value value) {
+  return IsString(value) ||
+         (IsNested(value) && std::ranges::any_of(value.AsView(), HasString, &bson::Element::value));
+}
+
+}  // namespace underway::collation
