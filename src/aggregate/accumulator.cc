@@ -8,9 +8,8 @@
 
 #include "base/error.h"
 #include "bson/builder.h"
-#include "bson/compare.h"
-#include "bson/key.h"
 #include "bson/representative.h"
+#include "collation/collator.h"
 #include "expr/sum.h"
 
 namespace underway::aggregate {
@@ -18,6 +17,7 @@ namespace {
 
 using bson::OwnedValue;
 using bson::Value;
+using collation::Collator;
 
 constexpr ptrdiff_t kHashEntryBytes = 96;
 
@@ -55,25 +55,28 @@ class Total : public Accumulator {
 };
 
 // Keeps one of its inputs: each for which kReplaces holds takes the place of the one before.
-template <bool (*kReplaces)(Value kept, Value value)>
+template <bool (*kReplaces)(Value kept, Value value, const Collator*)>
 class Pick : public Accumulator {
  public:
+  explicit Pick(const Collator* collator) : collator_(collator) {}
+
   ptrdiff_t Add(Value value) override {
-    return kReplaces(kept_, value) ? Assign(kept_, expr::OrNull(value)) : 0;
+    return kReplaces(kept_, value, collator_) ? Assign(kept_, expr::OrNull(value)) : 0;
   }
   Value Finish(expr::Arena&) override { return expr::OrNull(kept_); }
 
  private:
+  const Collator* const collator_;
   OwnedValue kept_;
 };
 
-bool IsFirst(Value kept, Value) { return kept.missing(); }
-bool IsLater(Value, Value) { return true; }
+bool IsFirst(Value kept, Value, const Collator*) { return kept.missing(); }
+bool IsLater(Value, Value, const Collator*) { return true; }
 
 template <int kSign>
-bool IsBeyond(Value kept, Value value) {
+bool IsBeyond(Value kept, Value value, const Collator* collator) {
   if (value.IsNullish() || kept.missing()) return !value.IsNullish();
-  const int order = bson::Compare(value, kept);
+  const int order = collation::Compare(value, kept, collator);
   return order == kSign || (order == 0 && bson::IsPreferred(value, kept));
 }
 
@@ -93,9 +96,11 @@ class Push : public Accumulator {
 // In order of value, which no plan changes.
 class AddToSet : public Accumulator {
  public:
+  explicit AddToSet(const Collator* collator) : collator_(collator) {}
+
   ptrdiff_t Add(Value value) override {
     if (value.missing()) return 0;
-    const auto [kept, added] = values_.try_emplace(bson::Key(value));
+    const auto [kept, added] = values_.try_emplace(collation::Key(value, collator_));
     auto& [shown, count] = kept->second;
     ++count;
     if (added) return kHashEntryBytes + std::ssize(kept->first) + Assign(shown, value);
@@ -103,7 +108,7 @@ class AddToSet : public Accumulator {
   }
   ptrdiff_t Remove(Value value) override {
     if (value.missing()) return 0;
-    const auto kept = values_.find(bson::Key(value));
+    const auto kept = values_.find(collation::Key(value, collator_));
     if (--kept->second.count > 0) return 0;
     const ptrdiff_t growth =
         Assign(kept->second.value, {}) - kHashEntryBytes - std::ssize(kept->first);
@@ -122,6 +127,7 @@ class AddToSet : public Accumulator {
     int64_t count = 0;
   };
 
+  const Collator* const collator_;
   std::map<std::string, Counted> values_;
 };
 
@@ -153,8 +159,12 @@ class MergeObjects : public Accumulator {
 };
 
 template <class T>
-AccumulatorPtr Make(Value /*group_id*/) {
-  return std::make_unique<T>();
+decltype(Accumulation::make) Make(const Collator* collator) {
+  if constexpr (std::is_default_constructible_v<T>) {
+    return [](Value /*group_id*/) { return std::make_unique<T>(); };
+  } else {
+    return [collator](Value /*group_id*/) { return std::make_unique<T>(collator); };
+  }
 }
 
 }  // namespace
@@ -168,7 +178,7 @@ bool Commutes(std::string_view name) {
 
 Accumulation ParseAccumulation(const bson::Element& call, const expr::Variables& variables,
                                Use use) {
-  static constexpr std::pair<std::string_view, AccumulatorPtr (*)(Value)> kPlain[] = {
+  static constexpr std::pair<std::string_view, decltype(&Make<Push>)> kPlain[] = {
       {"$sum", Make<Total<false>>},
       {"$avg", Make<Total<true>>},
       {"$min", Make<Pick<IsBeyond<-1>>>},
@@ -182,13 +192,14 @@ Accumulation ParseAccumulation(const bson::Element& call, const expr::Variables&
   if (call.name == "$count") {
     if (!call.value.Identical(bson::View().AsDocument()))
       Fail(Code::kTypeMismatch, "$count takes {{}}");
-    return {expr::Expression::Parse(expr::Number(1).value()), Make<Total<false>>};
+    return {expr::Expression::Parse(expr::Number(1).value()), Make<Total<false>>(nullptr)};
   }
   for (const auto parse : {ParseSelection, ParseStatistic}) {
     if (std::optional<Accumulation> parsed = parse(call, variables, use)) return std::move(*parsed);
   }
   for (const auto& [name, make] : kPlain) {
-    if (call.name == name) return {expr::Expression::Parse(call.value, variables), make};
+    if (call.name == name)
+      return {expr::Expression::Parse(call.value, variables), make(variables.collator())};
   }
   Fail(Code{15952}, "the accumulator '{}' is unknown or not supported", call.name);
 }

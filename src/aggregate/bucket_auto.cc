@@ -9,7 +9,7 @@
 #include "aggregate/stage.h"
 #include "base/error.h"
 #include "bson/fields.h"
-#include "bson/key.h"
+#include "collation/collator.h"
 
 namespace underway::aggregate {
 namespace {
@@ -24,6 +24,7 @@ class BucketAuto : public Stage {
       : group_by_(expr::Expression::Parse(GroupByOf(options), environment.variables)),
         buckets_left_(ToInteger(bson::Field(options, "buckets"))),
         most_bytes_(environment.sort_options.memory_bytes),
+        collator_(environment.variables.collator()),
         sorter_(0, environment.sort_options) {
     if (buckets_left_ <= 0) Fail(Code{40243}, "$bucketAuto needs at least one bucket");
     if (const auto name = bson::Optional(options, "granularity", bson::ToString))
@@ -81,7 +82,7 @@ class BucketAuto : public Stage {
       row.Add("_id", value);
       for (const Output& output : outputs_)
         row.Add(output.name, output.input.Evaluate(*document, arena));
-      sorter_.Add(bson::Key(value), row.FinishDocument().AsView());
+      sorter_.Add(collation::Key(value, collator_), row.FinishDocument().AsView());
     }
     bucket_size_ = std::max<int64_t>(
         std::llround(static_cast<double>(count) / static_cast<double>(buckets_left_)), 1);
@@ -96,7 +97,7 @@ class BucketAuto : public Stage {
       TakeRow(op);
     }
     if (!granularity_) {
-      while (row_ && bson::Compare(next(), last) == 0) TakeRow(op);
+      while (row_ && collation::Compare(next(), last, collator_) == 0) TakeRow(op);
       return row_ ? OwnedValue(next()) : last;
     }
     const expr::Number max = granularity_->Above(last);
@@ -120,6 +121,7 @@ class BucketAuto : public Stage {
   std::vector<Output> outputs_;
   int64_t buckets_left_;
   const size_t most_bytes_;
+  const collation::Collator* const collator_;
   MemoryCharge parsed_;
 
   query::Sorter sorter_;     // of rows: the value as _id, and the input of each output

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "bson/fields.h"
 #include "bson/key.h"
+#include "collation/collator.h"
 
 namespace underway::aggregate {
 namespace {
@@ -25,8 +26,10 @@ int Compare(const Number& a, const Number& b) { return bson::Compare(a.value(), 
 
 class Densify : public Stage {
  public:
-  Densify(View options, const query::SortOptions& sort_options)
-      : field_(expr::ParseFieldPath(ToString(Field(options, "field")))), sorter_(0, sort_options) {
+  Densify(View options, const Environment& environment)
+      : field_(expr::ParseFieldPath(ToString(Field(options, "field")))),
+        collator_(environment.variables.collator()),
+        sorter_(0, environment.sort_options) {
     for (const std::string_view name : PartitionFieldsOf(options)) {
       if (Overlap(partition_fields_.emplace_back(expr::SplitPath(name)), field_) ||
           partition_fields_.size() > kMaxPartitionFields) {
@@ -104,7 +107,7 @@ class Densify : public Stage {
   std::string PartitionOf(View document) const {
     std::string key;
     for (const expr::Path& path : partition_fields_)
-      bson::AppendKey(key, expr::FindNested(document, path));
+      collation::AppendKey(key, expr::FindNested(document, path), collator_);
     return key;
   }
 
@@ -160,6 +163,7 @@ class Densify : public Stage {
   }
 
   const expr::Path field_;
+  const collation::Collator* const collator_;
   std::vector<expr::Path> partition_fields_;
   Number step_ = 0;
   std::optional<expr::TimeUnit> unit_;
@@ -182,7 +186,7 @@ class Densify : public Stage {
 
 StagePtr MakeDensify(const bson::Element& stage, const Environment& environment) {
   return std::make_unique<Densify>(OptionsOf(stage, {"field", "range"}, {"partitionByFields"}),
-                                   environment.sort_options);
+                                   environment);
 }
 
 }  // namespace underway::aggregate

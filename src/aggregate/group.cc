@@ -17,9 +17,8 @@
 #include "aggregate/stage.h"
 #include "base/error.h"
 #include "bson/builder.h"
-#include "bson/compare.h"
-#include "bson/key.h"
 #include "bson/representative.h"
+#include "collation/collator.h"
 #include "expr/expression.h"
 #include "query/sort.h"
 
@@ -124,7 +123,8 @@ class GroupStage : public Stage, public query::Reducer {
   GroupStage(View spec, const Environment& environment)
       : spec_(spec),
         id_(ParseId(spec["_id"], environment.variables)),
-        options_(environment.sort_options) {
+        options_(environment.sort_options),
+        collator_(environment.variables.collator()) {
     std::set<std::string_view> names;
     for (const bson::Element& field : spec) {
       if (!names.insert(field.name).second) Fail(Code{16406}, "$group repeats '{}'", field.name);
@@ -139,7 +139,7 @@ class GroupStage : public Stage, public query::Reducer {
     for (; returned_ < order_.size(); ++returned_) {
       const auto [key, place] = order_[returned_];
       if (groups_[place].id.value().missing()) continue;
-      if (!held_.empty() && bson::Key(held_.view().front().value) <= key) break;
+      if (!held_.empty() && KeyOf(held_.view().front().value) <= key) break;
       return Finish(std::exchange(groups_[place], {}));
     }
     if (!held_.empty()) return NextOverflowGroup(op);
@@ -196,7 +196,10 @@ class GroupStage : public Stage, public query::Reducer {
       : spec_(whole->spec_),
         id_(whole->id_),
         outputs_(whole->outputs_),
-        options_{.memory_bytes = SIZE_MAX} {}
+        options_{.memory_bytes = SIZE_MAX},
+        collator_(whole->collator_) {}
+
+  std::string KeyOf(Value id) const { return collation::Key(id, collator_); }
 
   void ReadInput(Operation& op) {
     while (const std::optional<View> document = input().Next(op)) Add(*document, op);
@@ -207,7 +210,7 @@ class GroupStage : public Stage, public query::Reducer {
 
   // Into the table, even if the overflow has other inputs of the group: see TakeGroup.
   void Merge(Group& from) {
-    const auto [place, added] = places_.try_emplace(bson::Key(from.id), groups_.size());
+    const auto [place, added] = places_.try_emplace(KeyOf(from.id), groups_.size());
     if (added) groups_.push_back(NewGroup(from.id));
     Group& group = groups_[place->second].Meet(from.id);
     for (size_t i = 0; i < outputs_.size(); ++i)
@@ -239,7 +242,7 @@ class GroupStage : public Stage, public query::Reducer {
         frozen_ || (may_spill && (bytes > options_.memory_bytes / 4 * 3 || memory_.ShouldShrink()));
     if (!frozen_ && !groups_.empty() && id.Identical(groups_[latest_].id)) return &groups_[latest_];
     key_.clear();
-    bson::AppendKey(key_, id);
+    collation::AppendKey(key_, id, collator_);
     if (const auto found = places_.find(key_); found != places_.end() && !frozen_) {
       return &groups_[latest_ = found->second].Meet(id);
     }
@@ -271,7 +274,7 @@ class GroupStage : public Stage, public query::Reducer {
   View NextOverflowGroup(Operation& op) {
     std::optional<View> inputs = held_.view();
     Group group = TakeGroup(inputs->front().value);
-    for (; inputs && bson::Compare(inputs->front().value, group.id) == 0;
+    for (; inputs && collation::Compare(inputs->front().value, group.id, collator_) == 0;
          inputs = overflow_->Next(op)) {
       group.Meet(inputs->front().value);
       for (size_t i = 0; i < outputs_.size(); ++i) {
@@ -284,7 +287,7 @@ class GroupStage : public Stage, public query::Reducer {
 
   // Out of the table, if some of its inputs went there. It leaves a group without an id behind.
   Group TakeGroup(Value id) {
-    const auto found = places_.find(bson::Key(id));
+    const auto found = places_.find(KeyOf(id));
     return found != places_.end() ? std::exchange(groups_[found->second], {}) : NewGroup(id);
   }
 
@@ -307,6 +310,7 @@ class GroupStage : public Stage, public query::Reducer {
   expr::Expression id_;
   std::vector<Output> outputs_;
   query::SortOptions options_;
+  const collation::Collator* collator_;
 
   std::vector<Group> groups_;
   absl::flat_hash_map<std::string, size_t> places_;  // by key, in groups_

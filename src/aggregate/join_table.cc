@@ -6,6 +6,7 @@
 #include "base/sort_distinct.h"
 #include "bson/builder.h"
 #include "bson/key.h"
+#include "collation/collator.h"
 #include "expr/arena.h"
 #include "filter/path.h"
 #include "query/find.h"
@@ -20,7 +21,9 @@ using bson::View;
 
 constexpr size_t kBlockBytes = 2048;
 
-uint64_t HashOf(Value value) { return Checksum(bson::Key(value)); }
+uint64_t HashOf(Value value, const collation::Collator* collator) {
+  return Checksum(collation::Key(value, collator));
+}
 
 struct Record {
   static Record Take(Reader& reader) {
@@ -128,6 +131,7 @@ class JoinTable::Selection : public query::Stream {
 
 std::unique_ptr<JoinTable> JoinTable::Build(const std::shared_ptr<const store::Snapshot>& snapshot,
                                             std::string_view ns, std::string_view path,
+                                            const collation::Collator* collator,
                                             const query::SortOptions& options, Operation& op) {
   expr::FieldSet fields;
   fields.AddPath("_id");
@@ -135,12 +139,13 @@ std::unique_ptr<JoinTable> JoinTable::Build(const std::shared_ptr<const store::S
   const bson::Document natural = bson::Builder().Add("$natural", 1).Finish();
   query::Query scan{.fields = &fields};
   scan.hint = natural.view().AsDocument();  // A covering index has another order.
-  return Build(*query::Open(snapshot, ns, scan), snapshot->Find(ns), path, options, op);
+  return Build(*query::Open(snapshot, ns, scan), snapshot->Find(ns), path, collator, options, op);
 }
 
 std::unique_ptr<JoinTable> JoinTable::Build(query::Stream& documents,
                                             const store::CollectionView* collection,
                                             std::string_view path,
+                                            const collation::Collator* collator,
                                             const query::SortOptions& options, Operation& op) {
   query::Sorter sorter(0, options);
   std::string record;
@@ -151,7 +156,7 @@ std::unique_ptr<JoinTable> JoinTable::Build(query::Stream& documents,
           collection != nullptr ? bson::Key((*document)["_id"]) : std::string(document->bytes());
       // These are the values that a filter's equality tries.
       filter::PathWalk(filter::Leaf::kElementsAndWhole, [&](Value value) {
-        const uint64_t hash = HashOf(expr::OrNull(value));
+        const uint64_t hash = HashOf(expr::OrNull(value), collator);
         record.clear();
         PutFixed(record, hash);
         PutVarint(record, place);
@@ -171,6 +176,7 @@ std::unique_ptr<JoinTable> JoinTable::Build(query::Stream& documents,
   }
   auto table = std::make_unique<JoinTable>();
   table->collection_ = collection;
+  table->collator_ = collator;
   while (const std::optional<View> sorted = sorter.Next(op))
     table->Append(sorted->front().value.AsBinary(), options);
   return table;
@@ -204,7 +210,8 @@ std::string JoinTable::ReadBlock(size_t block) const {
 
 std::unique_ptr<query::Stream> JoinTable::Candidates(std::span<const Value> values) const {
   std::vector<uint64_t> hashes(values.size());
-  std::ranges::transform(values, hashes.begin(), HashOf);
+  std::ranges::transform(values, hashes.begin(),
+                         [this](Value value) { return HashOf(value, collator_); });
   SortDistinct(hashes);
   return std::make_unique<Selection>(*this, std::move(hashes));
 }

@@ -31,11 +31,13 @@ class JoinTable {
   // Null if it does not fit in memory and may not use the disk.
   static std::unique_ptr<JoinTable> Build(const std::shared_ptr<const store::Snapshot>& snapshot,
                                           std::string_view ns, std::string_view path,
+                                          const collation::Collator* collator,
                                           const query::SortOptions& options, Operation& op);
 
   static std::unique_ptr<JoinTable> OfView(query::Stream& documents, std::string_view path,
+                                           const collation::Collator* collator,
                                            const query::SortOptions& options, Operation& op) {
-    return Build(documents, nullptr, path, options, op);
+    return Build(documents, nullptr, path, collator, options, op);
   }
 
   // The stream borrows the table.
@@ -52,13 +54,15 @@ class JoinTable {
 
   static std::unique_ptr<JoinTable> Build(query::Stream& documents,
                                           const store::CollectionView* collection,
-                                          std::string_view path, const query::SortOptions& options,
-                                          Operation& op);
+                                          std::string_view path,
+                                          const collation::Collator* collator,
+                                          const query::SortOptions& options, Operation& op);
   void Append(std::string_view record, const query::SortOptions& options);
   uint64_t written() const { return file_ ? file_->size() : 0; }
   std::string ReadBlock(size_t block) const;
 
   const store::CollectionView* collection_ = nullptr;  // Null if it holds documents.
+  const collation::Collator* collator_ = nullptr;
   std::vector<Block> blocks_;
   std::optional<query::TemporaryFile> file_;
   std::string unwritten_;

@@ -259,15 +259,16 @@ class Lookup : public Stage {
       const bson::Document natural = bson::Builder().Add("$natural", 1).Finish();
       const auto view = OpenNested(from_, {}, environment_, natural.view().AsDocument());
       try {
-        table_ = JoinTable::OfView(*view, hashed_path_, environment_.sort_options, op);
+        table_ = JoinTable::OfView(*view, hashed_path_, environment_.variables.collator(),
+                                   environment_.sort_options, op);
       } catch (const Error&) {
         op.Check();  // The view may fail only on documents that no join needs.
       }
       return;
     }
-    table_ =
-        JoinTable::Build(environment_.snapshot, fmt::format("{}.{}", environment_.database, from_),
-                         hashed_path_, environment_.sort_options, op);
+    table_ = JoinTable::Build(environment_.snapshot,
+                              fmt::format("{}.{}", environment_.database, from_), hashed_path_,
+                              environment_.variables.collator(), environment_.sort_options, op);
   }
 
   // The document's matches, or the first part of them. Valid until the next call.

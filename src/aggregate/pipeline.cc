@@ -74,7 +74,8 @@ class Chain : public Nested {
     query::Query query{.filter = &filter_,
                        .hint = hint_,
                        .sort_options = environment_.sort_options,
-                       .join_paths = join_paths};
+                       .join_paths = join_paths,
+                       .collator = environment_.variables.collator()};
     TakeOverFiltersAndSort(query);
     TakeOverWindow(query);
     ParseStages();
@@ -243,13 +244,13 @@ std::unique_ptr<Nested> OverNested(std::unique_ptr<query::Stream> source, View s
 
 std::unique_ptr<Pipeline> Open(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                                View stages, const Options& options) {
-  CheckExpansion(snapshot->catalog(), ns, stages);
+  CheckExpansion(snapshot->catalog(), ns, stages, options.variables.collator());
   return OpenChain(std::string(ns), stages, Outermost(std::move(snapshot), options), options.hint);
 }
 
 std::unique_ptr<Pipeline> Over(std::unique_ptr<query::Stream> source, View stages,
                                const Options& options) {
-  CheckExpansion({}, "", stages);
+  CheckExpansion({}, "", stages, nullptr);
   return OverNested(std::move(source), stages, Outermost(nullptr, options));
 }
 

@@ -7,8 +7,8 @@
 #include "aggregate/accumulator.h"
 #include "aggregate/options.h"
 #include "aggregate/stage.h"
-#include "bson/key.h"
 #include "bson/representative.h"
+#include "collation/collator.h"
 #include "expr/how_many.h"
 #include "filter/path.h"
 #include "query/sort.h"
@@ -73,7 +73,8 @@ class Sequence : public Accumulator {
 // By value, least or greatest first, without nulls. Their order of arrival does not matter.
 class Extremes : public Accumulator {
  public:
-  Extremes(const Wanted& wanted, int sign) : wanted_(wanted), values_(Before{sign}) {}
+  Extremes(const Wanted& wanted, int sign, const collation::Collator* collator)
+      : wanted_(wanted), values_(Before{sign, collator}) {}
 
   ptrdiff_t Add(Value value) override {
     const bool full = !wanted_.slides && values_.size() == wanted_.count;
@@ -101,10 +102,11 @@ class Extremes : public Accumulator {
   struct Before {
     using is_transparent = void;
     bool operator()(Value a, Value b) const {
-      const int order = bson::Compare(a, b);
+      const int order = collation::Compare(a, b, collator);
       return order == sign || (order == 0 && bson::IsPreferred(a, b));
     }
     int sign;
+    const collation::Collator* collator;
   };
 
   const Wanted wanted_;
@@ -194,9 +196,8 @@ std::optional<Accumulation> ParseSelection(const bson::Element& call,
                                      .Add("by", SortedFields(order).view())
                                      .Add("output", options["output"])
                                      .Finish();
-    const auto make = [key = std::make_shared<query::SortKey>(order)](const Wanted& own) {
-      return std::make_unique<Ranking>(own, key);
-    };
+    const auto make = [key = std::make_shared<query::SortKey>(order, variables.collator())](
+                          const Wanted& own) { return std::make_unique<Ranking>(own, key); };
     return WithCount(expr::Expression::Parse(input.view().AsDocument(), variables), make, wanted,
                      options["n"], variables, use);
   }
@@ -204,8 +205,8 @@ std::optional<Accumulation> ParseSelection(const bson::Element& call,
   if (!counted && use == Use::kGroup) return std::nullopt;
   Make make;
   if (kind == "$min" || kind == "$max") {
-    make = [sign = kind == "$min" ? -1 : 1](const Wanted& own) {
-      return std::make_unique<Extremes>(own, sign);
+    make = [sign = kind == "$min" ? -1 : 1, collator = variables.collator()](const Wanted& own) {
+      return std::make_unique<Extremes>(own, sign, collator);
     };
   } else if (const bool all = call.name == "$push"; all || kind == "$first" || kind == "$last") {
     if (all) wanted = {.count = SIZE_MAX};

@@ -9,6 +9,7 @@
 #include "bson/builder.h"
 #include "bson/compare.h"
 #include "bson/fields.h"
+#include "collation/collator.h"
 #include "expr/arena.h"
 
 namespace underway::aggregate {
@@ -59,7 +60,7 @@ std::vector<OwnedValue> ParseBoundaries(View options, const expr::Variables& var
     if (next.value().missing() ||
         (!boundaries.empty() &&
          (RankOf(boundaries.back().value().type()) != RankOf(next.value().type()) ||
-          bson::Compare(boundaries.back(), next) >= 0))) {
+          collation::Compare(boundaries.back(), next, variables.collator()) >= 0))) {
       Fail(Code{40194}, "the boundaries of $bucket must be of one type, and ascend");
     }
     boundaries.push_back(std::move(next));
@@ -80,8 +81,8 @@ void AddBucket(Builder& out, const Element& stage, const expr::Variables& variab
   out.Close().Close().Close();
   if (!options["default"].missing()) {
     const OwnedValue other = ConstantOf(Field(options, "default"), variables);
-    if (bson::Compare(other, boundaries.front()) >= 0 &&
-        bson::Compare(other, boundaries.back()) < 0) {
+    const collation::Less less{variables.collator()};
+    if (!less(other, boundaries.front()) && less(other, boundaries.back())) {
       Fail(Code{40199}, "the default of $bucket must lie outside its boundaries");
     }
     out.Open("default").Add("$literal", expr::OrNull(other)).Close();

@@ -113,8 +113,10 @@ class Window : public Stage {
 
 class Sort : public Stage {
  public:
-  Sort(View order, int64_t limit, const query::SortOptions& options)
-      : order_(order), key_(order), sorter_(limit, options) {}
+  Sort(View order, int64_t limit, const Environment& environment)
+      : order_(order),
+        key_(order, environment.variables.collator()),
+        sorter_(limit, environment.sort_options) {}
 
   std::optional<View> Next(Operation& op) override {
     while (const std::optional<View> document = input().Next(op)) {
@@ -203,8 +205,7 @@ StagePtr ParseStage(const bson::Element& stage, int64_t limit, const Environment
   if (name == "$match") {
     return std::make_unique<Match>(filter::Filter::Parse(ParseMatch(spec), environment.variables));
   }
-  if (name == "$sort")
-    return std::make_unique<Sort>(ParseSort(spec), limit, environment.sort_options);
+  if (name == "$sort") return std::make_unique<Sort>(ParseSort(spec), limit, environment);
   if (name == "$skip") return std::make_unique<Window>(ParseSkip(spec), INT64_MAX);
   if (name == "$limit") return std::make_unique<Window>(0, ParseLimit(spec));
   if (name == "$count") return std::make_unique<CountStage>(spec);

@@ -6,6 +6,7 @@
 
 #include "aggregate/shorthands.h"
 #include "bson/builder.h"
+#include "collation/spec.h"
 
 namespace underway::aggregate {
 namespace {
@@ -23,9 +24,15 @@ std::string Sibling(std::string_view ns, Value name) {
   return fmt::format("{}.{}", ns.substr(0, ns.find('.')), name.AsString());
 }
 
+const collation::Collator* CollatorOf(View view) {
+  return view["collation"].missing() ? nullptr : collation::Load(view["collation"].AsView());
+}
+
 class Expansion {
  public:
-  Expansion(const catalog::Catalog& catalog, std::string_view ns) : catalog_(catalog), ns_(ns) {}
+  Expansion(const catalog::Catalog& catalog, std::string_view ns,
+            const collation::Collator* collator)
+      : catalog_(catalog), ns_(ns), collator_(collator) {}
 
   void AddSource(std::string_view ns) {
     const bson::Document* view = catalog_.views.Find(ns);
@@ -35,6 +42,10 @@ class Expansion {
     }
     if (open_.size() == kMaxViewDepth) {
       Fail(Code::kViewDepthLimitExceeded, "views may nest at most {} deep", kMaxViewDepth);
+    }
+    if (CollatorOf(*view) != collator_) {
+      Fail(Code::kOptionNotSupportedOnView, "the view {} can be read only with its own collation",
+           ns);
     }
     Count(1);
     open_.push_back(view);
@@ -76,6 +87,7 @@ class Expansion {
 
   const catalog::Catalog& catalog_;
   const std::string_view ns_;
+  const collation::Collator* const collator_;
   std::vector<const bson::Document*> open_;
   size_t stages_ = 0;
 };
@@ -96,8 +108,15 @@ Resolved ResolveView(const catalog::Catalog& catalog, std::string_view ns, View 
   return {std::move(source), all.Finish()};
 }
 
-void CheckExpansion(const catalog::Catalog& catalog, std::string_view ns, View stages) {
-  Expansion expansion(catalog, ns);
+const collation::Collator* DefaultCollator(const catalog::Catalog& catalog, std::string_view ns) {
+  if (const auto* collection = catalog.collated.Find(ns)) return (*collection)->collator;
+  const bson::Document* view = catalog.views.Find(ns);
+  return view != nullptr ? CollatorOf(*view) : nullptr;
+}
+
+void CheckExpansion(const catalog::Catalog& catalog, std::string_view ns, View stages,
+                    const collation::Collator* collator) {
+  Expansion expansion(catalog, ns, collator);
   expansion.AddSource(ns);
   expansion.AddPipeline({}, stages.AsArray());
 }

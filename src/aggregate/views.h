@@ -20,6 +20,10 @@ Resolved ResolveView(const catalog::Catalog& catalog, std::string_view ns, bson:
 
 // Throws unless `stages` over `ns` are few enough, with those of all their facets, joins and views,
 // and those views form no cycle and nest only so deep. What is malformed is left to the parser.
-void CheckExpansion(const catalog::Catalog& catalog, std::string_view ns, bson::View stages);
+void CheckExpansion(const catalog::Catalog& catalog, std::string_view ns, bson::View stages,
+                    const collation::Collator* collator);
+
+// What a request that names no collation has on this collection or view.
+const collation::Collator* DefaultCollator(const catalog::Catalog& catalog, std::string_view ns);
 
 }  // namespace underway::aggregate

@@ -214,9 +214,10 @@ std::optional<WindowFunction> ParseUnwindowed(const Element& call, View sort,
   }
   if (name == "$rank" || name == "$denseRank") {
     OptionsOf(call, {});
-    return so_far({Expression::Parse(SortedFields(sort).view().AsDocument()),
-                   [key = std::make_shared<query::SortKey>(sort), dense = name == "$denseRank"](
-                       Value) { return std::make_unique<Rank>(key, dense); }});
+    return so_far(
+        {Expression::Parse(SortedFields(sort).view().AsDocument()),
+         [key = std::make_shared<query::SortKey>(sort, variables.collator()),
+          dense = name == "$denseRank"](Value) { return std::make_unique<Rank>(key, dense); }});
   }
   if (name == "$locf") {
     return so_far({Expression::Parse(call.value, variables),

@@ -14,7 +14,7 @@
 #include "aggregate/window_function.h"
 #include "base/error.h"
 #include "bson/fields.h"
-#include "bson/key.h"
+#include "collation/collator.h"
 
 namespace underway::aggregate {
 namespace {
@@ -192,7 +192,8 @@ class SetWindowFields : public Stage {
   SetWindowFields(View options, const Environment& environment)
       : sort_(options["sortBy"].missing() ? View() : ParseSort(options["sortBy"])),
         partition_(
-            expr::Expression::Parse(expr::OrNull(options["partitionBy"]), environment.variables)) {
+            expr::Expression::Parse(expr::OrNull(options["partitionBy"]), environment.variables)),
+        collator_(environment.variables.collator()) {
     constexpr size_t kMaxOutputs = 1000;
     if (!sort_.empty()) sort_path_ = expr::SplitPath(sort_.front().name);
     if (!options["partitionBy"].IsNullish() && !IsFieldPath(options["partitionBy"])) {
@@ -263,7 +264,7 @@ class SetWindowFields : public Stage {
     expr::Arena arena(&op);
     const Value value = partition_.Evaluate(document, arena);
     if (value.is(Type::kArray)) Fail(Code::kTypeMismatch, "partitionBy must not give an array");
-    return bson::Key(value);
+    return collation::Key(value, collator_);
   }
 
   std::optional<View> NextInput(Operation& op) {
@@ -304,6 +305,7 @@ class SetWindowFields : public Stage {
   const View sort_;
   expr::Path sort_path_;  // of its first field
   const expr::Expression partition_;
+  const collation::Collator* const collator_;
   std::optional<query::Sorter> by_partition_;
   std::deque<Window> windows_;
   MemoryCharge parsed_;

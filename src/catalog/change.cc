@@ -19,10 +19,12 @@ bool SameDefinition(const IndexSpec& a, const IndexSpec& b) {
          (!a.partial_filter || Equal(*a.partial_filter, *b.partial_filter));
 }
 
-bool IsIdIndex(const IndexSpec& spec) {
+const bson::Document& IdKey() {
   static const bson::Document kKey = bson::FromJson(R"({"_id": 1})");
-  return Equal(spec.key, kKey);
+  return kKey;
 }
+
+bool IsIdIndex(const IndexSpec& spec) { return Equal(spec.key, IdKey()); }
 
 void RefuseSecondName(const Collection& collection, const IndexSpec& spec) {
   for (const Index& index : collection.indexes) {
@@ -107,11 +109,13 @@ class Editor {
       Create({.ns = change.ns,
               .format = change.format.value_or(catalog_.default_format),
               .keeps_images = change.keeps_images.value_or(false),
-              .validation = validation});
+              .validation = validation,
+              .collator = change.collator});
     } else if (change.format && *change.format != existing->format) {
       Fail(Code::kNamespaceExists, "{} exists in another storage format", change.ns);
     } else if ((change.keeps_images && *change.keeps_images != existing->keeps_images) ||
-               (change.validation && validation != existing->validation)) {
+               (change.validation && validation != existing->validation) ||
+               (change.collator != nullptr && change.collator != existing->collator)) {
       Fail(Code::kNamespaceExists, "{} exists with other options", change.ns);
     }
   }
@@ -514,6 +518,17 @@ class Editor {
     }
     collection.id = catalog_.next_id++;
     collection.created_ms = wall_ms_;
+    if (collection.lists_id_index()) {
+      // Its job has no record. The id serves a member that must build it again.
+      collection.indexes.push_back({.id = catalog_.next_id++,
+                                    .spec = {.name = "_id_",
+                                             .key = IdKey(),
+                                             .unique = true,
+                                             .collator = collection.collator},
+                                    .state = IndexState::kCommitted,
+                                    .job = catalog_.next_id++,
+                                    .changed_ms = wall_ms_});
+    }
     Put(std::move(collection));
     result.created_collection = true;
   }

@@ -7,14 +7,6 @@
 
 namespace underway::catalog {
 
-// A collator is stored as its spec, and the simple one as nothing.
-void CollationField(const collation::Collator*& collator, auto&& field) {
-  std::optional<bson::Document> spec;
-  if (collator != nullptr) spec.emplace(collation::SpecOf(collator));
-  field("collation", spec);
-  if (spec && collator == nullptr) collator = collation::Load(*spec);
-}
-
 void Fields(Format& format, auto&& field) {
   field("version", format.version);
   field("clusterBy", format.cluster_by);
@@ -29,7 +21,7 @@ void Fields(IndexSpec& spec, auto&& field) {
   field("partialFilter", spec.partial_filter);
   field("expireAfterSeconds", spec.expire_after_seconds);
   field("listedOptions", spec.listed_options);
-  CollationField(spec.collator, field);
+  collation::RecordField(spec.collator, field);
   field("text", spec.text);
   field("keepsMarks", spec.keeps_marks);
 }
@@ -53,7 +45,7 @@ void Fields(Collection& collection, auto&& field) {
   field("retired", collection.retired);
   field("images", collection.keeps_images);
   field("validation", collection.validation);
-  CollationField(collection.collator, field);
+  collation::RecordField(collection.collator, field);
 }
 
 void Fields(Job& job, auto&& field) {
@@ -95,7 +87,7 @@ void Fields(CreateCollection& change, auto&& field) {
   field("format", change.format);
   field("images", change.keeps_images);
   field("validation", change.validation);
-  CollationField(change.collator, field);
+  collation::RecordField(change.collator, field);
 }
 
 void Fields(SetView& change, auto&& field) {

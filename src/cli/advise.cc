@@ -56,8 +56,10 @@ std::string KeyText(bson::View key) {
 
 std::string Remedy(const client::Shape& shape) {
   std::vector<std::string> parts;
-  for (const bson::Document& key : shape.MissingIndexes())
-    parts.push_back("create " + KeyText(key));
+  for (const bson::Document& key : shape.MissingIndexes()) {
+    const bool collated = !ToDocument(shape.indexes.view().front())["collation"].missing();
+    parts.push_back("create " + KeyText(key) + (collated ? " with that --collation" : ""));
+  }
   for (const bson::Element& element : shape.indexes.view()) {
     const bson::View index = ToDocument(element);
     if (const auto name = bson::Optional(index, "existing", bson::ToString)) {

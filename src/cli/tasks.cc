@@ -8,6 +8,7 @@
 #include "bson/json.h"
 #include "cli/commands.h"
 #include "cli/terminal.h"
+#include "collation/spec.h"
 
 namespace underway::cli {
 namespace {
@@ -101,7 +102,11 @@ bool WasDropped(Client& client, const Namespace& ns, const Error& error) {
 bson::Document DefinitionOf(Client& client, const Namespace& ns, std::string_view name) {
   const std::vector<bson::Document> named = client::IndexesNamed(client, ns, name);
   if (named.empty()) Fail(Code::kIndexNotFound, "{} has no index named {}", ns.Full(), name);
-  return bson::Document(bson::ToDocument(bson::Field(named.front(), "spec")));
+  const bson::View spec = bson::ToDocument(bson::Field(named.front(), "spec"));
+  bson::Builder out;
+  out.AddAll(spec);
+  if (spec["collation"].missing()) out.Add("collation", collation::SpecOf(nullptr));
+  return out.Finish();
 }
 
 // createIndexes takes an index that differs only in this for the one that was asked for.
@@ -160,6 +165,8 @@ void IndexTask::AddDefinition(CLI::App& command) {
                   "Delete each document this long after the date in the index's one field")
       ->check(CLI::NonNegativeNumber);
   command.add_option("--partial", partial_filter_, "Index only what matches this JSON filter");
+  command.add_option("--collation", collation_,
+                     R"(Such as '{"locale": "en", "strength": 2}'; by default the collection's)");
   AddRateLimit(command, docs_per_second_);
 }
 
@@ -174,6 +181,7 @@ bson::Document IndexTask::Definition() const {
   if (!partial_filter_.empty()) {
     index.Add("partialFilterExpression", bson::FromJson(partial_filter_).view());
   }
+  if (!collation_.empty()) index.Add("collation", bson::FromJson(collation_).view());
   return index.Finish();
 }
 
@@ -196,7 +204,7 @@ void ReplaceTask::AddTo(CLI::App& command) {
   CLI::Option* key = command.get_option("key")->required(false);
   key->description(key->get_description() + "; without it, the index is rebuilt as it is");
   for (const char* option :
-       {"--unique", "--sparse", "--hidden", "--expire-after-seconds", "--partial"}) {
+       {"--unique", "--sparse", "--hidden", "--expire-after-seconds", "--partial", "--collation"}) {
     command.get_option(option)->needs(key);
   }
   command.add_flag("--if-different", if_different_,

@@ -36,6 +36,7 @@ class IndexTask {
   std::string key_;
   std::string name_;
   std::string partial_filter_;
+  std::string collation_;
   bool unique_ = false;
   bool sparse_ = false;
   bool hidden_ = false;

@@ -5,6 +5,7 @@
 
 #include "bson/compare.h"
 #include "bson/fields.h"
+#include "collation/spec.h"
 #include "index/spec.h"
 
 namespace underway::client {
@@ -59,11 +60,24 @@ bool SameFilter(bson::View stored, bson::View wanted) {
   return index::SamePartialFilter(a.AsView(), b.AsView());
 }
 
-bool SameOptions(bson::View a, bson::View b) {
+bson::View CollationOf(bson::View index) {
+  return bson::Optional(index, "collation", bson::ToDocument).value_or(bson::View());
+}
+
+// An index that names no collation gets that of the _id index.
+bool SameCollation(Client& client, const Namespace& ns, bson::View stored, bson::View wanted) {
+  const auto ids = CollationOf(wanted).empty() ? IndexesNamed(client, ns, "_id_")
+                                               : std::vector<bson::Document>();
+  if (!ids.empty()) wanted = bson::ToDocument(bson::Field(ids[0], "spec"));
+  return collation::Parse(CollationOf(stored)) == collation::Parse(CollationOf(wanted));
+}
+
+bool SameOptions(Client& client, const Namespace& ns, bson::View a, bson::View b) {
   const auto same_value = [&](const char* name) { return bson::Compare(a[name], b[name]) == 0; };
   const auto same_flag = [&](const char* name) { return IsTruthy(a[name]) == IsTruthy(b[name]); };
   return same_value("key") && same_value("expireAfterSeconds") && same_flag("unique") &&
-         same_flag("sparse") && same_flag("hidden") && SameFilter(a, b);
+         same_flag("sparse") && same_flag("hidden") && SameFilter(a, b) &&
+         SameCollation(client, ns, a, b);
 }
 
 // createIndexes is content with an index that a replacement is about to take away.
@@ -71,7 +85,7 @@ void RefuseIfBeingReplaced(Client& client, const Namespace& ns, bson::View index
   const std::string_view name = bson::ToString(bson::Field(index, "name"));
   const std::vector<bson::Document> named = IndexesNamed(client, ns, name);
   const auto wanted = [&](const bson::Document& row) {
-    return SameOptions(bson::ToDocument(bson::Field(row, "spec")), index);
+    return SameOptions(client, ns, bson::ToDocument(bson::Field(row, "spec")), index);
   };
   if (named.empty() || !wanted(named.front()) || wanted(named.back())) return;
   Fail(Code::kConflictingOperationInProgress,
@@ -217,7 +231,8 @@ std::vector<bson::Document> IndexesNamed(Client& client, const Namespace& ns,
 std::optional<int64_t> StartReplacement(Client& client, const Namespace& ns, bson::View index,
                                         int64_t docs_per_second, Replace how) {
   const auto named = IndexesNamed(client, ns, bson::ToString(bson::Field(index, "name")));
-  if (named.size() == 1 && SameOptions(bson::ToDocument(bson::Field(named[0], "spec")), index)) {
+  if (named.size() == 1 &&
+      SameOptions(client, ns, bson::ToDocument(bson::Field(named[0], "spec")), index)) {
     const auto built_it = [&](bson::View job) {
       return BuildsIndex(ns, index)(job) && IsTruthy(job["committed"]);
     };

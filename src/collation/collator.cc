@@ -19,13 +19,20 @@ using bson::Value;
 bool IsString(Value value) { return value.is(Type::kString) || value.is(Type::kSymbol); }
 bool IsNested(Value value) { return value.is(Type::kDocument) || value.is(Type::kArray); }
 
+bool IsAscii(std::string_view text) {
+  return std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; });
+}
+
 int Sign(std::strong_ordering order) { return int{order > 0} - int{order < 0}; }
 
 }  // namespace
 
 void Collator::Close::operator()(UCollator* icu) const { ucol_close(icu); }
 
-Collator::Collator(Icu icu, bson::Document spec) : icu_(std::move(icu)), spec_(std::move(spec)) {}
+Collator::Collator(Icu icu, bson::Document spec)
+    : icu_(std::move(icu)),
+      spec_(std::move(spec)),
+      looks_back_(spec_["backwards"].AsBool() || spec_["alternate"].AsString() == "shifted") {}
 
 // ICU's version of one collator has not always changed with its keys, so the library's counts too.
 std::string Collator::KeyVersion() const {
@@ -40,6 +47,8 @@ int Collator::Compare(Value a, Value b) const {
   }
   if (!IsString(a) || !IsString(b)) return bson::Compare(a, b);
   const std::string_view left = a.AsString(), right = b.AsString();
+  // ICU passes over the start that both share, and may then disagree with its own keys.
+  if (looks_back_ && !(IsAscii(left) && IsAscii(right))) return Sign(Key(a, this) <=> Key(b, this));
   UErrorCode status = U_ZERO_ERROR;
   const int order = ucol_strcollUTF8(icu_.get(), left.data(), static_cast<int32_t>(left.size()),
                                      right.data(), static_cast<int32_t>(right.size()), &status);

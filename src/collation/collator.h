@@ -49,6 +49,7 @@ class Collator {
 
   const Icu icu_;
   const bson::Document spec_;
+  const bool looks_back_;  // What a mark counts for can depend on all that comes before it.
 };
 
 // Whether a collation can affect how it compares.

@@ -103,15 +103,34 @@ void List(const UCollator* icu, const Option& option, bson::Builder& out) {
   }
 }
 
+// Refuses such an option if it was given. A locale's own is turned off, or what is listed would be
+// refused.
+void DropPointlessOptions(View given, UCollator* icu) {
+  UErrorCode status = U_ZERO_ERROR;
+  const UColAttributeValue strength = ucol_getStrength(icu);
+  if (strength == UCOL_PRIMARY) {
+    if (IsTruthy(given["backwards"]))
+      Fail(Code::kBadValue, "a collation's 'backwards' needs a strength above 1");
+    ucol_setAttribute(icu, UCOL_FRENCH_COLLATION, UCOL_OFF, &status);
+  }
+  if (strength < UCOL_TERTIARY && ucol_getAttribute(icu, UCOL_CASE_LEVEL, &status) == UCOL_OFF) {
+    if (given["caseFirst"].is(Type::kString) && given["caseFirst"].AsString() != "off") {
+      Fail(Code::kBadValue, "a collation's 'caseFirst' needs 'caseLevel', or a strength above 2");
+    }
+    ucol_setAttribute(icu, UCOL_CASE_FIRST, UCOL_OFF, &status);
+  }
+}
+
 // An option that is not given has the locale's own setting.
 std::unique_ptr<const Collator> Make(View spec, Collator::Icu icu) {
-  bson::Builder listed;
-  listed.Add("locale", spec["locale"]);
   for (const Option& option : kOptions) {
     const bson::Element given = Field(spec, option.name);
     if (!given.value.IsNullish()) Set(icu.get(), option, ParseSetting(option, given));
-    List(icu.get(), option, listed);
   }
+  DropPointlessOptions(spec, icu.get());
+  bson::Builder listed;
+  listed.Add("locale", spec["locale"]);
+  for (const Option& option : kOptions) List(icu.get(), option, listed);
   return std::make_unique<Collator>(std::move(icu), listed.Finish());
 }
 
@@ -157,18 +176,6 @@ void CheckFields(View spec) {
   if (!spec["version"].IsNullish()) ToString(Field(spec, "version"));
 }
 
-// Refuses an option that the strength would make pointless.
-void CheckCombination(View given, View all) {
-  const int32_t strength = all["strength"].AsInt32();
-  if (IsTruthy(given["backwards"]) && strength == 1) {
-    Fail(Code::kBadValue, "a collation's 'backwards' needs a strength above 1");
-  }
-  if (given["caseFirst"].is(Type::kString) && given["caseFirst"].AsString() != "off" &&
-      strength < 3 && !all["caseLevel"].AsBool()) {
-    Fail(Code::kBadValue, "a collation's 'caseFirst' needs 'caseLevel', or a strength above 2");
-  }
-}
-
 const Collator* Keep(std::unique_ptr<const Collator> made, size_t most) {
   static std::mutex mutex;
   static auto& kept = *new std::map<std::string_view, std::unique_ptr<const Collator>>;
@@ -184,27 +191,32 @@ const Collator* ParseAnew(View spec) {
   CheckFields(spec);
   const std::string_view locale = ToString(Field(spec, "locale"));
   if (locale == "simple") return nullptr;
-  std::unique_ptr<const Collator> made = Make(spec, OpenExactly(locale));
-  CheckCombination(spec, made->spec());
-  return Keep(std::move(made), kMaxCollators);
+  return Keep(Make(spec, OpenExactly(locale)), kMaxCollators);
+}
+
+const Collator* LoadAnew(View spec) {
+  Collator::Icu icu = Open(std::string(ToString(Field(spec, "locale"))));
+  if (!icu) Fail(Code::kUnsupportedFormat, "cannot load the collation {}", bson::ToJson(spec));
+  return Keep(Make(spec, std::move(icu)), SIZE_MAX);
+}
+
+// Opening a collator takes microseconds, and locks.
+template <const Collator* (*kMake)(View)>
+const Collator* Remembered(View spec) {
+  thread_local absl::flat_hash_map<std::string, const Collator*> met;
+  const absl::string_view bytes(spec.bytes().data(), spec.bytes().size());
+  if (const auto found = met.find(bytes); found != met.end()) return found->second;
+  if (met.size() == kSpellingsPerThread) met.clear();
+  return met.emplace(bytes, kMake(spec)).first->second;
 }
 
 }  // namespace
 
 const Collator* Parse(View spec, const Collator* otherwise) {
-  if (spec.empty()) return otherwise;
-  thread_local absl::flat_hash_map<std::string, const Collator*> met;
-  const absl::string_view bytes(spec.bytes().data(), spec.bytes().size());
-  if (const auto found = met.find(bytes); found != met.end()) return found->second;
-  if (met.size() == kSpellingsPerThread) met.clear();
-  return met.emplace(bytes, ParseAnew(spec)).first->second;
+  return spec.empty() ? otherwise : Remembered<ParseAnew>(spec);
 }
 
-const Collator* Load(View spec) {
-  Collator::Icu icu = Open(std::string(ToString(Field(spec, "locale"))));
-  if (!icu) Fail(Code::kUnsupportedFormat, "cannot load the collation {}", bson::ToJson(spec));
-  return Keep(Make(spec, std::move(icu)), SIZE_MAX);
-}
+const Collator* Load(View spec) { return Remembered<LoadAnew>(spec); }
 
 View SpecOf(const Collator* collator) {
   static const bson::Document simple = bson::Builder().Add("locale", "simple").Finish();

@@ -1,6 +1,8 @@
 // Collations as clients write them, such as {locale: "en", strength: 2}.
 #pragma once
 
+#include <optional>
+
 #include "bson/value.h"
 #include "collation/fwd.h"
 
@@ -16,5 +18,13 @@ const Collator* Load(bson::View spec);
 
 // The `collation` that asks for exactly this collator, which may be null.
 bson::View SpecOf(const Collator* collator);
+
+// For bson/record.h. A collator is stored as its spec, and the simple one as nothing.
+void RecordField(const Collator*& collator, auto&& field) {
+  std::optional<bson::Document> spec;
+  if (collator != nullptr) spec.emplace(SpecOf(collator));
+  field("collation", spec);
+  if (spec && collator == nullptr) collator = Load(*spec);
+}
 
 }  // namespace underway::collation

@@ -1,4 +1,5 @@
 // The aggregate command, and the first stages whose documents come from the member itself.
+#include "aggregate/views.h"
 #include "command/batches.h"
 #include "command/reads.h"
 #include "command/service.h"
@@ -87,7 +88,11 @@ void Aggregate(Call& call) {
 aggregate::Options PipelineOptions(Call& call, const Request& request) {
   const Arguments& arguments = request.arguments;
   call.op().Tick(request.body.bytes().size() / kPipelineBytesPerTick);
-  return {.variables = VariablesOf(arguments),
+  const collation::Collator* const inherited =
+      OverCollection(request)
+          ? aggregate::DefaultCollator(call.snapshot()->catalog(), request.Namespace())
+          : nullptr;
+  return {.variables = VariablesOf(arguments, inherited),
           .hint = arguments.Hint(),
           .sort_options = call.service().SortOptions(arguments.Flag("allowDiskUse", true))};
 }
@@ -122,7 +127,7 @@ std::vector<Command> AggregateCommands() {
            Kind::kRead,
            Need::kLogin,
            {"pipeline", "cursor", "explain", "allowDiskUse", "hint", "let",
-            "bypassDocumentValidation"}}};
+            "bypassDocumentValidation", "collation"}}};
 }
 
 }  // namespace underway::command

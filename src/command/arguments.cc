@@ -17,7 +17,6 @@ constexpr std::pair<std::string_view, std::string_view> kLacking[] = {
     {"awaitData", "tailable cursors"},
     {"capped", "capped collections"},
     {"clusteredIndex", "clustered indexes; see clusterBy"},
-    {"collation", "collations"},
     {"encryptedFields", "queryable encryption"},
     {"expireAfterSeconds", "expiry of a whole collection; use a TTL index"},
     {"max", "capped collections"},
@@ -33,10 +32,7 @@ constexpr std::pair<std::string_view, std::string_view> kLacking[] = {
 bool IsSwitchedOff(const bson::Element& field) {
   if (field.value.is(bson::Type::kBool)) return !field.value.AsBool();
   if (!field.value.is(bson::Type::kDocument)) return field.value.IsNullish();
-  const bson::View options = field.value.AsView();
-  const bson::Value locale = options["locale"];
-  return options.empty() || (field.name == "collation" && options.Count() == 1 &&
-                             locale.is(bson::Type::kString) && locale.AsString() == "simple");
+  return field.value.AsView().empty();
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "command/change_streams.h"
 
+#include "collation/spec.h"
 #include "command/batches.h"
 #include "command/counters.h"
 #include "command/service.h"
@@ -93,7 +94,8 @@ watch::Spec ParseSpec(Call& call) {
                .expanded = options.Flag("showExpandedEvents"),
                .set_hash = Checksum(call.service().topology().Current()->status.set_id)},
       .pipeline = bson::Document(pipeline),
-      .let = bson::Document(call.arguments().Document("let"))};
+      .let = bson::Document(call.arguments().Document("let")),
+      .collator = collation::Parse(call.arguments().Document("collation"))};
   ParseStart(options, spec);
   return spec;
 }

@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "aggregate/views.h"
 #include "base/coding.h"
 #include "command/service.h"
 #include "index/spec.h"
@@ -87,8 +88,10 @@ void DbHash(Call& call) {
 }
 
 void FindDuplicates(Call& call) {
-  const catalog::IndexSpec spec = index::ParseSpec(ToDocument(call.arguments()["index"]));
   const std::string ns = call.request().Namespace();
+  const catalog::IndexSpec spec =
+      index::ParseSpec(ToDocument(call.arguments()["index"]), false,
+                       aggregate::DefaultCollator(call.snapshot()->catalog(), ns));
   call.reply().AddAll(call.member().jobs().FindDuplicates(ns, spec, call.op()));
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/set_version.h"
+#include "collation/spec.h"
 #include "filter/filter.h"
 #include "member/member.h"
 #include "replica/replica.h"
@@ -51,6 +52,13 @@ std::optional<bson::Document> ParseValidation(const Call& call) {
   // A set that cannot have a validator yet has no use for its level and action, which dumps hold.
   if (options.empty() || !call.member().replica().AllMembersRead(kSetVersion7)) return std::nullopt;
   return options;
+}
+
+const collation::Collator* ParseCollation(const Call& call) {
+  const collation::Collator* const collator =
+      collation::Parse(call.arguments().Document("collation"));
+  if (collator != nullptr) RequireSetVersion7(call, "a default collation");
+  return collator;
 }
 
 std::optional<bool> ParseKeepsImages(const Call& call) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 
+#include "collation/fwd.h"
 #include "command/call.h"
 
 namespace underway::command {
@@ -18,5 +19,8 @@ std::optional<bson::Document> ParseValidation(const Call& call);
 
 // `changeStreamPreAndPostImages`.
 std::optional<bool> ParseKeepsImages(const Call& call);
+
+// The `collation` of `create`.
+const collation::Collator* ParseCollation(const Call& call);
 
 }  // namespace underway::command

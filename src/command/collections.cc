@@ -2,6 +2,7 @@
 #include <map>
 
 #include "base/coding.h"
+#include "collation/spec.h"
 #include "command/batches.h"
 #include "command/client.h"
 #include "command/collection_options.h"
@@ -33,14 +34,19 @@ bson::View DumpedFormat(bson::View create) {
 void Create(Call& call) {
   const Arguments& arguments = call.arguments();
   if (arguments.Has("viewOn") || arguments.Has("pipeline")) return CreateView(call);
+  const collation::Collator* const collator = ParseCollation(call);
   // mongorestore repeats what listCollections said.
   if (arguments.Has("idIndex")) {
-    const Arguments id_index("idIndex", arguments.Document("idIndex"), {"v", "key", "name", "ns"});
+    const Arguments id_index("idIndex", arguments.Document("idIndex"),
+                             {"v", "key", "name", "ns", "collation"});
     if (!index::SameKeyPattern(id_index.Document("key"), IdIndexDefinition()["key"].AsView())) {
       Fail(Code::kBadValue, "idIndex must have the key {{_id: 1}}");
     }
+    if (collation::Parse(id_index.Document("collation"), collator) != collator) {
+      Fail(Code::kBadValue, "idIndex must have the collection's collation");
+    }
   }
-  catalog::CreateCollection change{call.request().Namespace()};
+  catalog::CreateCollection change{.ns = call.request().Namespace(), .collator = collator};
   change.keeps_images = ParseKeepsImages(call);
   change.validation = ParseValidation(call);
   if (arguments.Has("storageFormat") || arguments.Has("clusterBy")) {
@@ -70,7 +76,8 @@ void Rename(Call& call) {
 void Drop(Call& call) {
   const std::string ns = call.request().Namespace();
   if (const catalog::Collection* collection = call.snapshot()->catalog().Find(ns)) {
-    AddCount(call.reply().Add("ns", ns), "nIndexesWas", std::ssize(collection->indexes) + 1);
+    AddCount(call.reply().Add("ns", ns), "nIndexesWas",
+             std::ssize(collection->indexes) + int{!collection->lists_id_index()});
   } else if (IsOnView(call, ns)) {
     call.reply().Add("ns", ns);
   }
@@ -95,7 +102,7 @@ bson::Document DescribeCollection(const store::CollectionView& collection, uint6
   }
   out.Close().Open("info").Add("readOnly", false);
   AddFormat(out.Add("uuid", bson::Binary{uuid, kUuidSubtype}), collection.definition().format);
-  return out.Close().Add("idIndex", IdIndexDefinition()).Finish();
+  return out.Close().Add("idIndex", index::DescribeIdIndex(collection.definition())).Finish();
 }
 
 bson::Document DescribeView(std::string_view ns, bson::View definition) {
@@ -181,7 +188,7 @@ std::vector<Command> CollectionCommands() {
        Kind::kChange,
        Need::kWrite,
        {"idIndex", "storageFormat", "clusterBy", "validator", "validationLevel", "validationAction",
-        "viewOn", "pipeline", "changeStreamPreAndPostImages", "flags", "storageEngine",
+        "viewOn", "pipeline", "collation", "changeStreamPreAndPostImages", "flags", "storageEngine",
         "indexOptionDefaults"}},
       // No collection is temporary, so stayTemp changes nothing.
       {"renameCollection",

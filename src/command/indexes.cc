@@ -1,9 +1,11 @@
 // Building, replacing, listing and dropping indexes.
 #include <algorithm>
 
+#include "aggregate/views.h"
 #include "bson/json.h"
 #include "command/batches.h"
 #include "command/client.h"
+#include "command/collection_options.h"
 #include "command/prepare_unique.h"
 #include "command/service.h"
 #include "command/sources.h"
@@ -21,27 +23,31 @@ namespace {
 constexpr std::chrono::seconds kListingPatience{12};
 constexpr std::chrono::milliseconds kListingPoll{100};
 
-// An index and its successor count as one.
+// An index and its successor count as one, and that of _id does not count.
 std::vector<std::string> IndexNames(const catalog::Collection& collection) {
   std::vector<std::string> names;
   for (const catalog::Index& index : collection.indexes) {
-    if (collection.FindIndex(index.spec.name) == &index) names.push_back(index.spec.name);
+    if (collection.FindIndex(index.spec.name) == &index && index.spec.name != "_id_")
+      names.push_back(index.spec.name);
   }
   return names;
 }
 
-std::vector<catalog::IndexSpec> ParseSpecs(const Call& call) {
+std::vector<catalog::IndexSpec> ParseSpecs(const Call& call, const collation::Collator* inherited) {
   std::vector<catalog::IndexSpec> specs;
   for (const bson::Element& definition : ToArray(call.arguments()["indexes"])) {
     if (specs.size() > catalog::kMaxIndexesPerCollection) {
       Fail(Code::kCannotCreateIndex, "too many indexes in one request");
     }
-    specs.push_back(index::ParseSpec(ToDocument(definition),
-                                     call.arguments().Flag("ignoreUnknownIndexOptions")));
+    specs.push_back(index::ParseSpec(
+        ToDocument(definition), call.arguments().Flag("ignoreUnknownIndexOptions"), inherited));
     const catalog::IndexSpec& spec = specs.back();
     // The catalog takes any index with this key for the one that every collection has.
-    if ((spec.partial_filter || spec.sparse || spec.hidden) &&
-        index::SameKeyPattern(spec.key, IdIndexDefinition()["key"].AsView())) {
+    if (!index::SameKeyPattern(spec.key, IdIndexDefinition()["key"].AsView())) continue;
+    if (spec.collator != inherited) {
+      Fail(Code::kBadValue, "the _id index must have the collection's collation");
+    }
+    if (spec.partial_filter || spec.sparse || spec.hidden) {
       Fail(Code::kInvalidIndexSpecificationOption,
            "an index of _id alone cannot be partial, sparse or hidden");
     }
@@ -146,7 +152,7 @@ void AfterStartMarker(Call& call, const catalog::Applied& applied, int64_t index
   std::vector<catalog::JobId> unfinished = applied.jobs;
   std::vector<catalog::JobId> all = applied.jobs;
   // An index may have committed while this member's copy, or another's, is unfinished.
-  for (const catalog::IndexSpec& spec : ParseSpecs(call)) {
+  for (const catalog::IndexSpec& spec : ParseSpecs(call, collection->definition().collator)) {
     const catalog::Index* index = collection->definition().FindIndex(spec.name);
     if (replaces || index == nullptr || std::ranges::count(all, index->job) != 0) continue;
     all.push_back(index->job);
@@ -188,7 +194,12 @@ bool RepeatsReplacement(Call& call, const catalog::Collection* collection,
 void CreateIndexes(Call& call) {
   const int64_t quorum = ParseCommitQuorum(call);
   const std::string ns = call.request().Namespace();
-  std::vector<catalog::IndexSpec> specs = ParseSpecs(call);
+  const collation::Collator* const inherited =
+      aggregate::DefaultCollator(call.snapshot()->catalog(), ns);
+  std::vector<catalog::IndexSpec> specs = ParseSpecs(call, inherited);
+  if (std::ranges::any_of(specs, &catalog::IndexSpec::collator)) {
+    RequireSetVersion7(call, "an index with a collation");
+  }
   const int64_t rate = call.arguments().Count("docsPerSecond").value_or(0);
   CheckText(call.arguments()["indexes"]);
   const catalog::Collection* existing = call.snapshot()->catalog().Find(ns);
@@ -215,7 +226,13 @@ void CreateIndexes(Call& call) {
       [=](Call& call, const catalog::Applied& applied) {
         AfterStartMarker(call, applied, before, quorum, replaces);
       },
-      precondition);
+      [=](const catalog::Catalog& catalog) {
+        if (aggregate::DefaultCollator(catalog, ns) != inherited) {
+          Fail(Code::kConflictingOperationInProgress,
+               "{} has just been created or dropped: ask again", ns);
+        }
+        if (precondition) precondition(catalog);
+      });
 }
 
 bson::Document Describe(const catalog::Index& index) {
@@ -259,9 +276,9 @@ void ListIndexes(Call& call) {
       ListIndexes(call);
     });
   }
-  std::vector<bson::Document> definitions{bson::Document(IdIndexDefinition())};
+  std::vector<bson::Document> definitions{index::DescribeIdIndex(call.Collection(ns).definition())};
   for (const store::IndexView& ready : call.Collection(ns).ReadyIndexes()) {
-    definitions.push_back(Describe(*ready.definition));
+    if (ready.definition->spec.name != "_id_") definitions.push_back(Describe(*ready.definition));
   }
   ReplyWithList(call, ns, std::move(definitions));
 }
@@ -356,8 +373,11 @@ std::vector<bson::Document> IndexStatistics(Call& call, const store::CollectionV
     if (job != 0) out.Add("jobId", job);
     return out.Finish();
   };
-  std::vector<bson::Document> statistics{describe(IdIndexDefinition(), collection.definition().id,
-                                                  collection.definition().created_ms, true)};
+  std::vector<bson::Document> statistics;
+  if (const catalog::Collection& definition = collection.definition();
+      !definition.lists_id_index()) {
+    statistics.push_back(describe(IdIndexDefinition(), definition.id, definition.created_ms, true));
+  }
   for (const catalog::Index& index : collection.definition().indexes) {
     statistics.push_back(describe(Describe(index), index.id, index.changed_ms,
                                   IsReady(collection, index), index.job));

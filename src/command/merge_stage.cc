@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "aggregate/views.h"
 #include "bson/builder.h"
 #include "bson/json.h"
 #include "catalog/change.h"
+#include "collation/collator.h"
 #include "expr/arena.h"
 #include "filter/path.h"
 #include "store/snapshot.h"
@@ -71,6 +73,7 @@ MergeStage::MergeStage(const bson::Element& stage, std::string ns, expr::Variabl
   } else {
     on_.insert(options.Optional("on", bson::ToString).value_or("_id"));
   }
+  names_on_ = options.Has("on");
   when_not_matched_ = OneOf(options, "whenNotMatched", {"insert", "discard", "fail"});
   if (options["whenMatched"].value.is(Type::kArray)) {
     when_matched_ = "";
@@ -92,19 +95,30 @@ MergeStage::MergeStage(const bson::Element& stage, std::string ns, expr::Variabl
   }
 }
 
+const collation::Collator* MergeStage::MatchingCollator(const store::Snapshot& snapshot) const {
+  return IsOnId() ? aggregate::DefaultCollator(snapshot.catalog(), ns_) : variables_.collator();
+}
+
 void MergeStage::CheckIndex(const store::Snapshot& snapshot) const {
   snapshot.catalog().RefuseView(ns_);
-  if (on_.size() == 1 && on_.contains("_id")) return;
+  if (IsOnId()) {
+    if (!names_on_ || MatchingCollator(snapshot) == variables_.collator()) return;
+    Fail(kNoUniqueIndex, "$merge on _id needs the default collation of {}", ns_);
+  }
   const auto serves = [this](const catalog::Index& index) {
     const bson::View key = index.spec.key;
     return index.spec.unique && !index.spec.partial_filter &&
+           index.spec.collator == variables_.collator() &&
            index.state == catalog::IndexState::kCommitted && key.Count() == on_.size() &&
            std::ranges::all_of(
                key, [this](const bson::Element& field) { return on_.contains(field.name); });
   };
   const catalog::Collection* collection = snapshot.catalog().Find(ns_);
   if (collection == nullptr || std::ranges::none_of(collection->indexes, serves)) {
-    Fail(kNoUniqueIndex, "$merge needs a unique index of {} with just the fields of 'on'", ns_);
+    Fail(kNoUniqueIndex,
+         "$merge needs a unique index of {} with just the fields of 'on', and the pipeline's "
+         "collation",
+         ns_);
   }
 }
 
@@ -152,16 +166,17 @@ MergeStage::Writes MergeStage::Merge(std::span<const bson::Document> results,
   std::vector<Slot> slots;
   absl::flat_hash_map<std::string, size_t> slot_of;
   size_t bytes = 0;
+  const collation::Collator* const collator = MatchingCollator(*snapshot);
   for (bson::Document result : results) {
     if (on_.contains("_id") && result["_id"].missing()) result = update::ForInsert(result);
     const bson::Document spec = FilterFor(result);
     const auto [place, is_first] =
-        slot_of.try_emplace(bson::Key(spec.view().AsDocument()), slots.size());
+        slot_of.try_emplace(collation::Key(spec.view().AsDocument(), collator), slots.size());
     Slot& slot = is_first ? slots.emplace_back() : slots[place->second];
     if (is_first) {
-      const auto filter = filter::Filter::Parse(spec);
-      const auto plan =
-          query::Open(snapshot, ns_, {.filter = &filter, .limit = 1, .any_order = true});
+      const auto filter = filter::Filter::Parse(spec, variables_.Collated(collator));
+      const auto plan = query::Open(
+          snapshot, ns_, {.filter = &filter, .limit = 1, .any_order = true, .collator = collator});
       if (const auto stored = plan->Next(op)) slot = {bson::Document(*stored), true};
     } else if (slot.document) {
       bytes -= slot.document->bytes().size();

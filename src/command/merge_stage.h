@@ -32,12 +32,16 @@ class MergeStage {
                const std::shared_ptr<const store::Snapshot>& snapshot, Operation& op) const;
 
  private:
+  bool IsOnId() const { return on_.size() == 1 && on_.contains("_id"); }
+  // That of the unique index.
+  const collation::Collator* MatchingCollator(const store::Snapshot& snapshot) const;
   bson::Document FilterFor(bson::View result) const;
   bson::Document Matched(bson::View old, bson::View result) const;
 
   const std::string ns_;
   const expr::Variables variables_;
   std::set<std::string_view> on_;
+  bool names_on_;
   std::string_view when_matched_ = "merge";  // Empty with a pipeline.
   std::string_view when_not_matched_;
   bson::Value pipeline_;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "bson/record.h"
+#include "collation/spec.h"
 #include "command/batches.h"
 #include "command/collection_options.h"
 #include "command/service.h"
@@ -188,6 +189,10 @@ std::unique_ptr<query::Stream> OpenIdRange(Call& call, std::string_view ns) {
   call.snapshot()->catalog().RefuseView(ns);
   const store::CollectionView* collection = call.snapshot()->Find(ns);
   if (collection == nullptr) return QueryOver(StreamOf({}), call.arguments());
+  if (collection->definition().collator != nullptr ||
+      collation::Parse(call.arguments().Document("collation")) != nullptr) {
+    Unsupported("min or max with a collation");
+  }
   return QueryOver(std::make_unique<IdRange>(call.snapshot(), *collection, std::move(range)),
                    call.arguments());
 }

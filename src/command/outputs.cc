@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "aggregate/pipeline.h"
+#include "aggregate/views.h"
+#include "collation/spec.h"
 #include "command/batches.h"
 #include "command/collection_options.h"
 #include "command/merge_stage.h"
@@ -36,6 +38,7 @@ struct Task {
   bson::OwnedValue hint;
   query::SortOptions sort_options;
   bool in_batches = false;
+  const collation::Collator* collator = nullptr;
 };
 
 bson::View LastStage(const Arguments& arguments) {
@@ -86,9 +89,9 @@ void Out(const Task& task, const aggregate::Options& options, OutputWriter& writ
   absl::Cleanup drop = [&] {
     writer.member().writer().Change(catalog::DropCollection{ns}, [](const auto&) {});
   };
-  writer.Change(old != nullptr
-                    ? catalog::CreateCollection{ns, old->format, old->keeps_images, old->validation}
-                    : catalog::CreateCollection{ns});
+  writer.Change(old != nullptr ? catalog::CreateCollection{ns, old->format, old->keeps_images,
+                                                           old->validation, old->collator}
+                               : catalog::CreateCollection{ns});
   const auto id_in = [ns](const catalog::Catalog& catalog) {
     if (const catalog::Collection* collection = catalog.Find(ns)) return collection->id;
     Fail(Code::kQueryPlanKilled, "the unfinished result of $out was dropped");
@@ -169,8 +172,9 @@ void Merge(const Task& task, const aggregate::Options& options, OutputWriter& wr
 std::optional<Error> Perform(const Task& task, OutputWriter& writer) try {
   const Operation::Scope scope(writer.op());
   const aggregate::Options options{
-      expr::Variables::FromLet(task.let, writer.member().replica().clock().NowMillis()), task.hint,
-      task.sort_options};
+      expr::Variables::FromLet(task.let, writer.member().replica().clock().NowMillis(),
+                               task.collator),
+      task.hint, task.sort_options};
   task.last_stage().name == "$out" ? Out(task, options, writer) : Merge(task, options, writer);
   return std::nullopt;
 } catch (const Error& error) {
@@ -221,6 +225,9 @@ Task Parse(Call& call) {
   } else {
     catalog::CheckNamespace(task.from = request.Namespace());
   }
+  task.collator =
+      collation::Parse(arguments.Document("collation"),
+                       aggregate::DefaultCollator(call.snapshot()->catalog(), task.from));
   const bool replaces = stage.name == "$out";
   task.into = replaces ? OutputNamespace(stage, request.database)
                        : MergeStage::Into(stage, request.database);

@@ -1,6 +1,7 @@
 // What queries cost on this member, and the threshold of its log of slow ones.
 #include "query/profile.h"
 
+#include "collation/spec.h"
 #include "command/service.h"
 #include "command/sources.h"
 #include "index/keys.h"
@@ -40,14 +41,16 @@ query::Advice WithoutParallelArrays(query::Advice advice, const store::Collectio
 
 // The index, ready or not, that follows the advice already.
 void AddExisting(bson::Builder& out, const store::CollectionView& collection,
-                 const query::Advice& advice) {
+                 const query::Advice& advice, const collation::Collator* collator) {
   const catalog::Collection& definition = collection.definition();
-  if (advice.IsServedBy(IdIndexDefinition()["key"].AsView())) {
+  if (definition.collator == collator && advice.IsServedBy(IdIndexDefinition()["key"].AsView())) {
     out.Add("existing", "_id_");
     return;
   }
   for (const catalog::Index& index : definition.indexes) {
-    if (index.spec.partial_filter || !advice.IsServedBy(index.spec.key)) continue;
+    if (index.spec.partial_filter || index.spec.collator != collator ||
+        !advice.IsServedBy(index.spec.key))
+      continue;
     out.Add("existing", index.spec.name).Add("hidden", index.spec.hidden);
     return;
   }
@@ -62,9 +65,11 @@ void AddShape(bson::Builder& out, const store::CollectionView& collection,
   out.Add("maxMicros", cost.longest / kMicro).Add("keysExamined", cost.work.keys_examined);
   out.Add("docsExamined", cost.work.documents_examined).Add("docsReturned", cost.work.returned);
   out.OpenArray("indexes");
+  const collation::Collator* const collator = profile.shape->collator;
   for (const query::Advice& general : profile.shape->advice) {
     const query::Advice advice = WithoutParallelArrays(general, collection);
-    AddExisting(out.PushOpen().Add("key", advice.key.view()), collection, advice);
+    AddExisting(out.PushOpen().Add("key", advice.key.view()), collection, advice, collator);
+    if (collator != nullptr) out.Add("collation", collation::SpecOf(collator));
     out.Close();
   }
   out.Close();

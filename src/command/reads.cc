@@ -1,6 +1,8 @@
 #include "command/reads.h"
 
+#include "aggregate/views.h"
 #include "base/short_bytes.h"
+#include "collation/spec.h"
 #include "command/batches.h"
 #include "command/counters.h"
 #include "command/mirroring.h"
@@ -9,6 +11,7 @@
 #include "command/transactions.h"
 #include "command/views.h"
 #include "expr/arena.h"
+#include "store/snapshot.h"
 
 namespace underway::command {
 namespace {
@@ -17,6 +20,11 @@ namespace {
 constexpr size_t kQueryBytesPerTick = 64;
 // Roughly how much larger a parsed filter is than its bytes.
 constexpr size_t kParsedSizeFactor = 4;
+
+const collation::Collator* CollatorOf(Call& call, const Arguments& arguments, std::string_view ns) {
+  return collation::Parse(arguments.Document("collation"),
+                          aggregate::DefaultCollator(call.snapshot()->catalog(), ns));
+}
 
 void Find(Call& call) {
   const Arguments& arguments = call.arguments();
@@ -50,14 +58,18 @@ void Count(Call& call) {
 
 bson::Document DistinctValues(Call& call) {
   const Arguments& arguments = call.arguments();
-  if (IsOnView(call, call.request().Namespace())) {
+  const std::string ns = call.request().Namespace();
+  const collation::Collator* const collator = CollatorOf(call, arguments, ns);
+  if (IsOnView(call, ns)) {
     return query::Distinct(*OpenViewQuery(call, call.request()), ToString(arguments["key"]),
-                           call.op());
+                           call.op(), collator);
   }
   call.op().Tick(call.request().body.bytes().size() / kQueryBytesPerTick);
-  const auto filter = filter::Filter::Parse(arguments.Document("query"));
-  return query::Distinct(call.snapshot(), call.request().Namespace(), ToString(arguments["key"]),
-                         {.filter = &filter, .hint = arguments.Hint()}, call.op());
+  const auto filter =
+      filter::Filter::Parse(arguments.Document("query"), expr::Variables().Collated(collator));
+  return query::Distinct(call.snapshot(), ns, ToString(arguments["key"]),
+                         {.filter = &filter, .hint = arguments.Hint(), .collator = collator},
+                         call.op());
 }
 
 void Distinct(Call& call) {
@@ -98,7 +110,8 @@ OpenQuery::OpenQuery(Call& call, const Request& request, const Arguments& argume
   bson::View projection = arguments.Document("projection");
   call.op().Tick(request.body.bytes().size() / kQueryBytesPerTick);
   Keep({&filter, &sort, &projection});
-  const expr::Variables variables = VariablesOf(request.arguments);
+  const auto variables = expr::Variables::FromLet(request.arguments.Document("let"), WallMillis(),
+                                                  CollatorOf(call, arguments, ns));
   filter_ = filter::Filter::Parse(filter, variables);
   query::Query query{
       .filter = &filter_,
@@ -106,7 +119,8 @@ OpenQuery::OpenQuery(Call& call, const Request& request, const Arguments& argume
       .hint = hint_,
       .skip = arguments.Count("skip").value_or(0),
       .limit = LimitOf(request, arguments),
-      .sort_options = call.service().SortOptions(arguments.Flag("allowDiskUse", true))};
+      .sort_options = call.service().SortOptions(arguments.Flag("allowDiskUse", true)),
+      .collator = variables.collator()};
   if (!projection.empty()) {
     projection_ = project::Projection::ForFind(projection, &filter_, variables);
     if (!projection_->AddFields(fields_)) query.fields = &fields_;
@@ -144,8 +158,9 @@ int64_t LimitOf(const Request& request, const Arguments& arguments) {
   return std::abs(std::max(arguments.Optional("limit", bson::ToInteger).value_or(0), -INT64_MAX));
 }
 
-expr::Variables VariablesOf(const Arguments& arguments) {
-  return expr::Variables::FromLet(arguments.Document("let"));
+expr::Variables VariablesOf(const Arguments& arguments, const collation::Collator* inherited) {
+  return expr::Variables::FromLet(arguments.Document("let"), WallMillis(),
+                                  collation::Parse(arguments.Document("collation"), inherited));
 }
 
 std::vector<Command> ReadCommands() {
@@ -155,9 +170,9 @@ std::vector<Command> ReadCommands() {
        Kind::kRead,
        Need::kRead,
        {"filter", "limit", "sort", "singleBatch", "projection", "batchSize", "skip", "hint", "let",
-        "allowDiskUse", "noCursorTimeout", "min", "max", "collectionUUID"}},
-      {"count", Count, Kind::kRead, Need::kRead, {"query", "skip", "limit", "hint"}},
-      {"distinct", Distinct, Kind::kRead, Need::kRead, {"key", "query", "hint"}},
+        "allowDiskUse", "noCursorTimeout", "min", "max", "collectionUUID", "collation"}},
+      {"count", Count, Kind::kRead, Need::kRead, {"query", "skip", "limit", "hint", "collation"}},
+      {"distinct", Distinct, Kind::kRead, Need::kRead, {"key", "query", "hint", "collation"}},
   };
 }
 

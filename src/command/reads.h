@@ -44,8 +44,9 @@ class OpenQuery : public query::Stream {
 // Throws if the result is too large for a reply.
 bson::Document Project(const project::Projection& projection, bson::View document, Operation& op);
 
-// The variables of `let`.
-expr::Variables VariablesOf(const Arguments& arguments);
+// The variables of `let`, with the `collation` or else the one that is inherited.
+expr::Variables VariablesOf(const Arguments& arguments,
+                            const collation::Collator* inherited = nullptr);
 
 // `count` reads a negative limit as its size.
 int64_t LimitOf(const Request& request, const Arguments& arguments);

@@ -32,7 +32,8 @@ void DbStats(Call& call) {
   for (const store::CollectionView& collection : call.snapshot()->collections(prefix)) {
     call.op().Tick();
     ++collections;
-    indexes += std::ssize(collection.ReadyIndexes()) + 1;
+    indexes +=
+        std::ssize(collection.ReadyIndexes()) + int{!collection.definition().lists_id_index()};
     totals.count += collection.count();
     totals.bytes += collection.bytes();
     const Footprint footprint = StoredBytes(collection);
@@ -141,7 +142,8 @@ void AddStorageStatistics(bson::Builder& out, const store::CollectionView& colle
   AddCount(out, "storageSize", stored.documents / scale);
   AddCount(out, "totalIndexSize", stored.indexes / scale);
   AddCount(out, "totalSize", stored.total() / scale);
-  AddCount(out, "nindexes", std::ssize(collection.ReadyIndexes()) + 1);
+  AddCount(out, "nindexes",
+           std::ssize(collection.ReadyIndexes()) + int{!collection.definition().lists_id_index()});
   AddCount(out, "scaleFactor", scale);
   out.Add("capped", false).Open("indexSizes");
   // In format 1 the documents are their own `_id` index.
@@ -149,7 +151,7 @@ void AddStorageStatistics(bson::Builder& out, const store::CollectionView& colle
   for (const store::Target& target : collection.layout().live.targets) {
     if (target.kind == store::TargetKind::kIds) id_bytes = BytesOf(collection, target.prefix);
   }
-  AddCount(out, "_id_", id_bytes / scale);
+  if (!collection.definition().lists_id_index()) AddCount(out, "_id_", id_bytes / scale);
   for (const store::IndexView& index : collection.ReadyIndexes()) {
     AddCount(out, index.definition->spec.name, BytesOf(collection, index.prefix) / scale);
   }

@@ -1,6 +1,7 @@
 #include "command/views.h"
 
 #include "aggregate/views.h"
+#include "collation/spec.h"
 #include "command/collection_options.h"
 #include "command/reads.h"
 #include "command/service.h"
@@ -14,7 +15,8 @@ namespace {
 void DefineView(Call& call, std::optional<bson::Document> old) {
   const Request& request = call.request();
   for (const std::string_view option : request.command->fields) {
-    if (call.arguments().Has(option) && option != "viewOn" && option != "pipeline") {
+    if (call.arguments().Has(option) && option != "viewOn" && option != "pipeline" &&
+        option != "collation") {
       Fail(Code::kInvalidOptions, "a view has no option '{}'", option);
     }
   }
@@ -29,16 +31,21 @@ void DefineView(Call& call, std::optional<bson::Document> old) {
   const bson::View stages = pipeline.value.missing() ? bson::View() : ToArray(pipeline);
   CheckDefinition(call, pipeline);
   if (aggregate::BeginsWithDocuments(stages)) Unsupported("$documents as a view's first stage");
+  const collation::Collator* const collator =
+      old ? aggregate::DefaultCollator(call.snapshot()->catalog(), request.Namespace())
+          : ParseCollation(call);
   Operation parsing;
   const Operation::Scope scope(parsing);
-  aggregate::Open(call.snapshot(), request.NamespaceOf(source), stages);
+  aggregate::Open(call.snapshot(), request.NamespaceOf(source), stages,
+                  {expr::Variables().Collated(collator)});
 
-  const catalog::SetView change{
-      request.Namespace(), old,
-      bson::Builder().Add("viewOn", source).Add("pipeline", stages.AsArray()).Finish()};
-  ChangeCatalog(call, change, nullptr, [change](catalog::Catalog catalog) {
+  bson::Builder definition;
+  definition.Add("viewOn", source).Add("pipeline", stages.AsArray());
+  if (collator != nullptr) definition.Add("collation", collation::SpecOf(collator));
+  const catalog::SetView change{request.Namespace(), old, definition.Finish()};
+  ChangeCatalog(call, change, nullptr, [change, collator](catalog::Catalog catalog) {
     catalog::Apply(catalog, change, 0);
-    aggregate::CheckExpansion(catalog, change.ns, {});
+    aggregate::CheckExpansion(catalog, change.ns, {}, collator);
   });
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "aggregate/views.h"
+#include "collation/spec.h"
 #include "command/counters.h"
 #include "command/mirroring.h"
 #include "command/reads.h"
@@ -42,7 +44,8 @@ write::Statement ParseUpdate(bson::View document) {
                              .sort = fields.Document("sort"),
                              .hint = fields.Hint(),
                              .multi = fields.Flag("multi"),
-                             .upsert = fields.Flag("upsert")};
+                             .upsert = fields.Flag("upsert"),
+                             .collation = fields.Document("collation")};
   if (statement.multi && !statement.sort.empty()) {
     Fail(Code::kFailedToParse, "an update cannot have both sort and multi");
   }
@@ -53,7 +56,10 @@ write::Statement ParseDelete(bson::View document) {
   const Arguments fields = DeleteStatement(document);
   const int64_t limit = ToInteger(fields["limit"]);
   if (limit != 0 && limit != 1) Fail(Code::kFailedToParse, "a delete's limit must be 0 or 1");
-  return {.filter = ToDocument(fields["q"]), .hint = fields.Hint(), .multi = limit == 0};
+  return {.filter = ToDocument(fields["q"]),
+          .hint = fields.Hint(),
+          .multi = limit == 0,
+          .collation = fields.Document("collation")};
 }
 
 bool AsksForJob(const Request& request) {
@@ -265,7 +271,12 @@ Projected TryProjection(const Call& call, int64_t now_millis,
   const Operation::Scope scope(op);
   try {
     if (call.request().body.bytes().size() > kMaxInlineQueryBytes) op.RequirePool();
-    const auto variables = expr::Variables::FromLet(arguments.Document("let"), now_millis);
+    const collation::Collator* const collator =
+        collation::Parse(arguments.Document("collation"),
+                         aggregate::DefaultCollator(call.member().store().Current()->catalog(),
+                                                    call.request().Namespace()));
+    const auto variables =
+        expr::Variables::FromLet(arguments.Document("let"), now_millis, collator);
     const auto filter = filter::Filter::Parse(arguments.Document("query"), variables);
     const auto projection =
         project::Projection::ForFind(arguments.Document("fields"), &filter, variables);
@@ -364,7 +375,8 @@ void FindAndModify(Call& call) {
       .hint = arguments.Hint(),
       .upsert = arguments.Flag("upsert"),
       .image = arguments.Flag("new") ? write::Image::kAfter : write::Image::kBefore,
-      .projection = arguments.Document("fields")};
+      .projection = arguments.Document("fields"),
+      .collation = arguments.Document("collation")};
   ProjectImage(call, now_millis, std::nullopt, [=](Call& call, const Projected& checked) {
     if (checked.error) throw Error(*checked.error);
     Submit(call, remove ? Verb::kDelete : Verb::kUpdate, {statement},
@@ -442,12 +454,13 @@ void AwaitWriteConcern(Call& call) {
 }
 
 Arguments UpdateStatement(bson::View statement) {
-  return {
-      "update.updates", statement, {"q", "u", "multi", "upsert", "arrayFilters", "hint", "sort"}};
+  return {"update.updates",
+          statement,
+          {"q", "u", "multi", "upsert", "arrayFilters", "hint", "sort", "collation"}};
 }
 
 Arguments DeleteStatement(bson::View statement) {
-  return {"delete.deletes", statement, {"q", "limit", "hint"}};
+  return {"delete.deletes", statement, {"q", "limit", "hint", "collation"}};
 }
 
 std::vector<Command> WriteCommands() {
@@ -463,7 +476,7 @@ std::vector<Command> WriteCommands() {
       command("delete", Delete, "deletes", {"deletes", "ordered", "let"}),
       command("findAndModify", FindAndModify, "",
               {"query", "update", "remove", "new", "upsert", "sort", "fields", "arrayFilters",
-               "hint", "let"}),
+               "hint", "let", "collation"}),
   };
 }
 

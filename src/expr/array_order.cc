@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "bson/compare.h"
 #include "bson/fields.h"
+#include "collation/collator.h"
 #include "expr/arena.h"
 
 namespace underway::expr {
@@ -42,7 +42,7 @@ std::optional<ArrayOrder> ArrayOrder::Parse(Value spec) {
   return order;
 }
 
-void ArrayOrder::Sort(std::vector<Value>& elements) const {
+void ArrayOrder::Sort(std::vector<Value>& elements, const collation::Collator* collator) const {
   constexpr size_t kBytesPerTick = 64 << 10;
   constexpr size_t kKeyBytes = 256;
   Operation* const op = Operation::Current();
@@ -53,7 +53,7 @@ void ArrayOrder::Sort(std::vector<Value>& elements) const {
       if (work >= kBytesPerTick && op != nullptr) {
         op->Tick(static_cast<int64_t>(std::exchange(work, 0) / kBytesPerTick));
       }
-      const int order = bson::Compare(KeyOf(a, path), KeyOf(b, path));
+      const int order = collation::Compare(KeyOf(a, path), KeyOf(b, path), collator);
       if (order != 0) return order * direction < 0;
     }
     return false;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bson/value.h"
+#include "collation/fwd.h"
 #include "expr/path.h"
 
 namespace underway::expr {
@@ -15,7 +16,7 @@ class ArrayOrder {
   static std::optional<ArrayOrder> Parse(bson::Value spec);
 
   // Stable.
-  void Sort(std::vector<bson::Value>& elements) const;
+  void Sort(std::vector<bson::Value>& elements, const collation::Collator* collator) const;
 
  private:
   struct Key {

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "bson/value.h"
+#include "collation/collator.h"
 #include "expr/node.h"
 
 namespace underway::expr {
@@ -58,6 +59,8 @@ class Call {
 
   std::string_view name() const { return node_.function.name; }
   Arena& arena() const { return evaluation_.arena; }
+  const collation::Collator* collator() const { return node_.collator; }
+  int Compare(bson::Value a, bson::Value b) const { return collation::Compare(a, b, collator()); }
 
   size_t size() const { return node_.operands.size(); }
   bool has(size_t index) const { return index < size() && node_.operands[index] != nullptr; }

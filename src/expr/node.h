@@ -82,6 +82,7 @@ class CallNode final : public Node {
   const Function& function;
   std::vector<NodePtr> operands;
   size_t first_slot = 0;  // of the variables that it binds
+  const collation::Collator* collator = nullptr;
 };
 
 struct Tree {

@@ -246,6 +246,7 @@ class Parser {
   std::unique_ptr<CallNode> ParseOperands(const Function& function,
                                           const std::vector<Value>& arguments) {
     auto call = std::make_unique<CallNode>(function);
+    call->collator = variables_.collator();
     for (const Value argument : arguments) {
       call->operands.push_back(argument.missing() ? nullptr : Parse(argument));
     }

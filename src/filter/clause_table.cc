@@ -5,8 +5,7 @@
 #include <utility>
 
 #include "base/sort_distinct.h"
-#include "bson/compare.h"
-#include "bson/key.h"
+#include "collation/collator.h"
 #include "expr/arena.h"
 #include "filter/path.h"
 
@@ -17,9 +16,10 @@ namespace {
 std::vector<std::string> AcceptedKeys(const Node& node) {
   std::vector<std::string> keys;
   if (node.op == Op::kEq) {
-    keys.push_back(bson::Key(node.operand));
+    keys.push_back(collation::Key(node.operand, node.collator));
   } else if (node.op == Op::kIn && node.compiled->patterns.empty()) {
-    for (const bson::Value value : node.compiled->values) keys.push_back(bson::Key(value));
+    for (const bson::Value value : node.compiled->values)
+      keys.push_back(collation::Key(value, node.collator));
   }
   return keys;
 }
@@ -60,7 +60,8 @@ absl::InlinedVector<bson::Value, 4> ValuesAt(bson::View document, std::string_vi
 
 }  // namespace
 
-ClauseTable::ClauseTable(std::span<const Node> clauses) {
+ClauseTable::ClauseTable(std::span<const Node> clauses, const collation::Collator* collator)
+    : collator_(collator) {
   Popularity popularity;
   for (const Node& clause : clauses) {
     for (const Node& node : clause.conjuncts()) {
@@ -78,11 +79,12 @@ ClauseTable::ClauseTable(std::span<const Node> clauses) {
       equalities_[equality->path][std::move(key)].push_back(i);
     }
   }
+  const collation::Less less{collator};
   for (auto& [path, ranges] : ranges_) {
-    std::ranges::sort(ranges, bson::ValueLess(), &Range::low);
+    std::ranges::sort(ranges, less, &Range::low);
     bson::Value highest = ranges.front().high;
     for (Range& range : ranges) {
-      range.highest_so_far = highest = std::max(highest, range.high, bson::ValueLess());
+      range.highest_so_far = highest = std::max(highest, range.high, less);
     }
   }
 }
@@ -107,7 +109,7 @@ void ClauseTable::FindEqualities(bson::View document, Positions& found) const {
   for (const auto& [path, by_key] : equalities_) {
     for (const bson::Value value : ValuesAt(document, path)) {
       key.clear();
-      bson::AppendKey(key, value);
+      collation::AppendKey(key, value, collator_);
       if (const auto list = by_key.find(key); list != by_key.end()) lists.push_back(&list->second);
     }
   }
@@ -117,7 +119,7 @@ void ClauseTable::FindEqualities(bson::View document, Positions& found) const {
 
 // One element of an array may pass the lower bound, and another the upper.
 void ClauseTable::FindRanges(bson::View document, Positions& found) const {
-  const bson::ValueLess less;
+  const collation::Less less{collator_};
   for (const auto& [path, ranges] : ranges_) {
     const auto values = ValuesAt(document, path);
     if (values.empty()) continue;
@@ -138,12 +140,12 @@ ClauseTable::Positions ClauseTable::Candidates(bson::View document) const {
   return positions;
 }
 
-void AddClauseTables(Node& node) {
+void AddClauseTables(Node& node, const collation::Collator* collator) {
   if (node.op == Op::kElemMatchValue) return;
-  for (Node& child : node.children) AddClauseTables(child);
+  for (Node& child : node.children) AddClauseTables(child, collator);
   if (node.op != Op::kOr || node.children.size() < ClauseTable::kMinClauses) return;
-  node.compiled =
-      std::make_shared<Compiled>(Compiled{.clauses = std::make_shared<ClauseTable>(node.children)});
+  node.compiled = std::make_shared<Compiled>(
+      Compiled{.clauses = std::make_shared<ClauseTable>(node.children, collator)});
 }
 
 }  // namespace underway::filter

@@ -27,7 +27,7 @@ class ClauseTable {
   using Positions = absl::InlinedVector<uint32_t, 4>;
 
   // Borrows only the bytes that the clauses borrow.
-  explicit ClauseTable(std::span<const Node> clauses);
+  ClauseTable(std::span<const Node> clauses, const collation::Collator* collator);
 
   // In ascending order.
   Positions Candidates(bson::View document) const;
@@ -46,12 +46,13 @@ class ClauseTable {
   void FindEqualities(bson::View document, Positions& found) const;
   void FindRanges(bson::View document, Positions& found) const;
 
+  const collation::Collator* collator_;
   std::map<std::string_view, ByKey> equalities_;  // by path
   std::map<std::string_view, std::vector<Range>> ranges_;
   Positions others_;
 };
 
 // Gives a table to each wide $or at or below `node`.
-void AddClauseTables(Node& node);
+void AddClauseTables(Node& node, const collation::Collator* collator);
 
 }  // namespace underway::filter

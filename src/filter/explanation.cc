@@ -92,7 +92,8 @@ std::vector<Document> Conditions(View filter) {
 // Under a negation, `matched` is set, and it says why a filter has matched.
 class Explainer {
  public:
-  Explainer(View document, Explanation& out) : document_(document), out_(out) {}
+  Explainer(View document, const expr::Variables& variables, Explanation& out)
+      : document_(document), variables_(variables), out_(out) {}
 
   void Explain(View filter, bool matched) {
     const std::vector<Document> conditions = Conditions(filter);
@@ -112,7 +113,7 @@ class Explainer {
 
  private:
   bool Matches(View filter) const try {
-    return Filter::Parse(filter).Matches(document_);
+    return Filter::Parse(filter, variables_).Matches(document_);
   } catch (const Undecided&) {
     return false;
   }
@@ -146,7 +147,7 @@ class Explainer {
 
   void Expression(View condition, bool matched) try {
     Specify("$expr", condition);
-    Filter::Parse(condition).Matches(document_);
+    Filter::Parse(condition, variables_).Matches(document_);
     out_.Reason(matched ? "expression did match" : "expression did not match");
     out_.Add("expressionResult", matched);
   } catch (const Undecided& error) {
@@ -213,15 +214,16 @@ class Explainer {
   }
 
   View document_;
+  const expr::Variables& variables_;
   Explanation& out_;
 };
 
 }  // namespace
 
-Document ExplainMismatch(View filter, View document) {
+Document ExplainMismatch(View filter, View document, const expr::Variables& variables) {
   try {
     Explanation out;
-    Explainer(document, out).Explain(filter, false);
+    Explainer(document, variables, out).Explain(filter, false);
     Document explanation = out.Finish();
     bson::Validate(explanation.bytes(), kMaxExplanationDepth);
     return explanation;

@@ -2,11 +2,13 @@
 #pragma once
 
 #include "bson/builder.h"
+#include "expr/variables.h"
 
 namespace underway::filter {
 
 // `filter` must be well formed. One that would be very long or deep says only that it is.
-bson::Document ExplainMismatch(bson::View filter, bson::View document);
+bson::Document ExplainMismatch(bson::View filter, bson::View document,
+                               const expr::Variables& variables = {});
 
 // An explanation that is being written.
 class Explanation : public bson::Builder {

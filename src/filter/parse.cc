@@ -356,6 +356,7 @@ Filter Filter::ParseGuarded(View guard, View spec, const expr::Variables& variab
   MemoryCharge memory;
   filter.root_ = Parser(&variables, memory).Document(spec);
   if (variables.collator() != nullptr) Collate(filter.root_, variables.collator());
+  AddClauseTables(filter.root_, variables.collator());
   if (!guard.empty()) {
     const expr::Variables simple = variables.Collated(nullptr);
     Junction both(Op::kAnd);
@@ -364,7 +365,6 @@ Filter Filter::ParseGuarded(View guard, View spec, const expr::Variables& variab
     filter.root_ = both.Finish();
   }
   filter.memory_ = std::move(memory).Share();
-  AddClauseTables(filter.root_);
   return filter;
 }
 

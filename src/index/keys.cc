@@ -7,10 +7,12 @@
 #include <algorithm>
 #include <span>
 
+#include "base/coding.h"
 #include "base/operation.h"
 #include "bson/builder.h"
 #include "bson/compare.h"
 #include "bson/key.h"
+#include "collation/collator.h"
 #include "expr/path.h"
 #include "filter/path.h"
 #include "index/expansion.h"
@@ -60,8 +62,8 @@ bool SameAlong(Value a, Value b, std::optional<std::string_view> path) {
 // an array is not encoded again, so a long one costs its length once.
 class FieldKeys {
  public:
-  FieldKeys(std::span<const KeyField> fields, ArrayExpansion& expansion)
-      : fields_(fields), expansion_(expansion), latest_(fields.size()) {}
+  FieldKeys(const KeyGenerator& generator, ArrayExpansion& expansion)
+      : generator_(generator), expansion_(expansion), latest_(generator.fields().size()) {}
 
   // Tells whether field `i` was encoded anew.
   bool Update(size_t i, Value value) {
@@ -71,7 +73,7 @@ class FieldKeys {
       return false;
     known = value;
     key.clear();
-    bson::AppendKey(key, value, fields_[i].descending);
+    collation::AppendKey(key, value, generator_.collator(), generator_.fields()[i].descending);
     bytes_ += key.size();
     expansion_.Charge(key.size());
     return true;
@@ -81,7 +83,7 @@ class FieldKeys {
   bool exhausted() const { return bytes_ > kMaxEncodedBytes; }
 
  private:
-  std::span<const KeyField> fields_;
+  const KeyGenerator& generator_;
   ArrayExpansion& expansion_;
   absl::InlinedVector<std::pair<Value, std::string>, 4> latest_;
   size_t bytes_ = 0;
@@ -183,7 +185,7 @@ void KeyGenerator::Emit(std::span<const Slot> slots, Keys& out) const {
   if (sparse_ && AllMissing(slots)) return;
   const size_t start = out.bytes_.size();
   for (size_t i = 0; i < fields_.size(); ++i) {
-    bson::AppendKey(out.bytes_, slots[i].value, fields_[i].descending);
+    collation::AppendKey(out.bytes_, slots[i].value, collator_, fields_[i].descending);
   }
   out.spans_.push_back(
       {static_cast<uint32_t>(start), static_cast<uint32_t>(out.bytes_.size() - start)});
@@ -202,7 +204,7 @@ Unindexable KeyGenerator::EmitAll(ArrayExpansion& expansion, size_t most_bytes, 
 Unindexable KeyGenerator::EmitDistinct(ArrayExpansion& expansion, size_t most_bytes,
                                        Keys& out) const {
   using Numbers = absl::InlinedVector<uint32_t, 4>;
-  FieldKeys latest(fields_, expansion);
+  FieldKeys latest(*this, expansion);
   absl::flat_hash_map<std::string, uint32_t> numbers;
   absl::flat_hash_set<Numbers> seen;
   Numbers combination(fields_.size());
@@ -219,7 +221,7 @@ Unindexable KeyGenerator::EmitDistinct(ArrayExpansion& expansion, size_t most_by
 }
 
 Unindexable KeyGenerator::EmitLeast(ArrayExpansion& expansion, Keys& out) const {
-  FieldKeys latest(fields_, expansion);
+  FieldKeys latest(*this, expansion);
   absl::InlinedVector<std::string, 4> least(fields_.size());
   absl::InlinedVector<int, 4> order(fields_.size());  // Of each field of `latest` against `least`.
   const Unindexable why = expansion.Run([&](std::span<const Slot> slots) {
@@ -280,7 +282,7 @@ bool KeyGenerator::Generate(bson::View document, Keys& out, const Limits& limits
   out.multikey_ = 0;
   out.unindexable_ = Unindexable::kNo;
   if (partial_ && !partial_->Matches(document)) return true;
-  if (FindHeads(document, out.slots_) || dotted_) return Expand(out, limits);
+  if (FindHeads(document, out.slots_) || !decodable()) return Expand(out, limits);
   Emit(out.slots_, out);
   if (!least_only_) WriteHint(out.slots_, out.hint_);
   return true;
@@ -290,13 +292,19 @@ bson::Document KeyGenerator::KeyValues(bson::View document, std::string_view key
   bson::Builder out;
   for (const KeyField& field : fields_) {
     const bson::OwnedValue decoded = bson::TakeKey(key, field.descending);
-    Value original = decoded;
+    Value original;
+    std::string buffer;
     filter::PathWalk(filter::Leaf::kElementsAndWhole, [&](Value value) {
-      if (value.missing() || Compare(value, decoded) != 0) return false;
+      const Value keyed = collator_ != nullptr ? collator_->Fold(value, buffer) : value;
+      if (value.missing() || Compare(keyed, decoded) != 0) return false;
       original = value;
       return true;
     }).Any(document, field.path);
-    out.Add(field.path, original);
+    if (original.missing() && collator_ != nullptr && collation::HasString(decoded)) {
+      out.Add(field.path, Hex(bson::Key(decoded)));
+    } else {
+      out.Add(field.path, original.missing() ? decoded.value() : original);
+    }
   }
   return out.Finish();
 }

@@ -30,7 +30,9 @@ thread_local PartialFilter::Together* together = nullptr;
 }  // namespace
 
 void PartialFilter::Together::Add(const PartialFilter* filter) {
-  if (filter != nullptr && filter->kept_) roots_.push_back(&filter->kept_->root());
+  // One pass knows only the simple collation.
+  if (filter != nullptr && filter->kept_ && filter->collator_ == nullptr)
+    roots_.push_back(&filter->kept_->root());
 }
 
 void PartialFilter::Together::Begin(bson::View document) {
@@ -106,7 +108,7 @@ bool PartialFilter::Matches(bson::View document) const {
   }
   const std::shared_ptr<const filter::Filter> parsed = kept_ ? nullptr : Parsed();
   const filter::Filter& filter = kept_ ? *kept_ : *parsed;
-  if (conditions_ >= kOnePassConditions &&
+  if (collator_ == nullptr && conditions_ >= kOnePassConditions &&
       conditions_ * document.bytes().size() > kOnePassVisitedBytes &&
       BytesVisited(document) > kOnePassVisitedBytes) {
     return MatchesInOnePass(filter.root(), document);

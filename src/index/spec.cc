@@ -12,6 +12,7 @@
 #include "bson/fields.h"
 #include "bson/json.h"
 #include "bson/key.h"
+#include "collation/spec.h"
 #include "expr/path.h"
 #include "filter/filter.h"
 #include "filter/path.h"
@@ -28,8 +29,8 @@ constexpr size_t kMaxNameBytes = 1024;
 constexpr size_t kMaxDefinitionBytes = 64 << 10;
 
 // Options that would change what an index holds or refuses, in ways that do not exist here.
-constexpr std::array<std::string_view, 4> kUnsupportedOptions = {"collation", "wildcardProjection",
-                                                                 "weights", "clustered"};
+constexpr std::array<std::string_view, 3> kUnsupportedOptions = {"wildcardProjection", "weights",
+                                                                 "clustered"};
 // MongoDB accepts these on an ordinary index, where they mean nothing. It lists the first kind.
 constexpr std::array<std::string_view, 4> kListedOptions = {"storageEngine", "default_language",
                                                             "language_override", "bucketSize"};
@@ -109,9 +110,7 @@ void CheckName(std::string_view name) {
 
 // Whether the value of an unsupported option asks for what every index does.
 bool AsksForNothing(const Element& option) {
-  if (option.name != "collation") return option.value.is(Type::kBool) && !option.value.AsBool();
-  return option.value.is(Type::kDocument) &&
-         option.value.AsView()["locale"].Identical(bson::OwnedValue::String("simple"));
+  return option.value.is(Type::kBool) && !option.value.AsBool();
 }
 
 // Returns false if there is no such option.
@@ -133,6 +132,9 @@ bool SetOption(catalog::IndexSpec& spec, const Element& option, bson::Builder& l
   } else if (name == "partialFilterExpression") {
     spec.partial_filter.emplace(ToDocument(option));
     CheckPartialFilter(filter::Filter::Parse(*spec.partial_filter).root());
+  } else if (name == "collation") {
+    if (ToDocument(option).empty()) Fail(Code::kBadValue, "an index's collation cannot be empty");
+    spec.collator = collation::Parse(ToDocument(option));
   } else if (name == "expireAfterSeconds") {
     // ParseSpec reads it, once the key is known.
   } else if (name == "prepareUnique") {
@@ -182,14 +184,15 @@ int64_t ParseExpiry(bson::Value seconds, bson::View key, Code refusal) {
   return *bson::Decimal::FromValue(seconds).ToInt64();
 }
 
-catalog::IndexSpec ParseSpec(bson::View definition, bool ignore_unknown_options) {
+catalog::IndexSpec ParseSpec(bson::View definition, bool ignore_unknown_options,
+                             const collation::Collator* inherited) {
   if (definition.bytes().size() > kMaxDefinitionBytes) {
     Fail(Code::kCannotCreateIndex, "an index definition may take {} bytes", kMaxDefinitionBytes);
   }
   if (definition["key"].missing()) {
     Fail(Code::kFailedToParse, "The 'key' field is a required property of an index specification");
   }
-  catalog::IndexSpec spec;
+  catalog::IndexSpec spec{.collator = inherited};
   bson::Builder listed;
   for (const Element& option : definition) {
     if (SetOption(spec, option, listed) || ignore_unknown_options) continue;
@@ -212,14 +215,21 @@ catalog::IndexSpec ParseSpec(bson::View definition, bool ignore_unknown_options)
 bson::Document Describe(const catalog::IndexSpec& spec) {
   bson::Builder out;
   out.Add("v", 2).Add("key", spec.key.view()).Add("name", std::string_view(spec.name));
-  if (spec.unique) out.Add("unique", true);
+  if (spec.unique && spec.name != "_id_") out.Add("unique", true);
   if (spec.sparse) out.Add("sparse", true);
   if (spec.hidden) out.Add("hidden", true);
   if (spec.partial_filter) out.Add("partialFilterExpression", spec.partial_filter->view());
   if (spec.expire_after_seconds) {
     out.Add("expireAfterSeconds", static_cast<int32_t>(*spec.expire_after_seconds));
   }
+  if (spec.collator != nullptr) out.Add("collation", collation::SpecOf(spec.collator));
   return out.AddAll(spec.listed_options).Finish();
+}
+
+bson::Document DescribeIdIndex(const catalog::Collection& collection) {
+  return Describe({.name = "_id_",
+                   .key = bson::Builder().Add("_id", 1).Finish(),
+                   .collator = collection.collator});
 }
 
 bool SameKeyPattern(bson::View a, bson::View b) { return bson::Compare(a, b) == 0; }

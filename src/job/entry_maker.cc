@@ -41,7 +41,7 @@ EntryMaker::EntryMaker(const Targets& targets, const column::Paths& paths, Large
     if (generator == nullptr || targets.new_copy || paths.whole()) continue;
     slot.values = std::span(values_).subspan(first, generator->fields().size());
     first += slot.values.size();
-    slot.plain.emplace(*generator);
+    if (generator->collator() == nullptr) slot.plain.emplace(*generator);
   }
   if (std::ranges::none_of(slots_, [](const Slot& slot) { return slot.plain.has_value(); })) {
     values_.clear();

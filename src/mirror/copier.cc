@@ -128,19 +128,19 @@ void Copier::SetComparing(bool on) {
   }
 }
 
-// One firm's documents are found by the source's own indexes, and not by ranges of `_id`.
 void Copier::ListIds() try {
   const size_t portion = throttle_.Portion(kMaxTaskIds);
   const Deadline deadline = Clock::now() + kScanTime;
   size_t listed = 0;
   for (auto& [uuid, collection] : collections_) {
+    if (CopiesRanges(collection)) continue;
     Pair& pair = collection.pair;
     const bool copies = !pair.uncopied.empty();
     std::vector<Range>& ranges = copies ? pair.uncopied : collection.uncompared;
     Ids& ids = copies ? collection.to_copy : collection.to_compare;
     while (!ranges.empty()) {
       if (listed >= kWorkers * kMaxTaskIds || !throttle_.Await(deadline)) return;
-      if (!lister_)
+      if (std::exchange(listed_, uuid) != uuid || !lister_)
         lister_.emplace(workers_.front().source, workers_.front().target, pair, where_, time_);
       const size_t before = ids.size();
       if (!lister_->Next(portion, ids, copies ? pair.copied : collection.compared)) {
@@ -171,14 +171,15 @@ std::deque<Copier::Task> Copier::MakeTasks() {
     }
   };
   for (auto& [uuid, collection] : collections_) {
-    if (where_.empty()) {
+    if (CopiesRanges(collection)) {
       for (const Range& range : collection.pair.uncopied) EraseWithin(collection.to_copy, range);
     }
     add_ids(collection, comparing_ ? Action::kCopyAndReadBack : Action::kCopy, collection.to_copy);
     add_ids(collection, Action::kCompare, collection.to_compare);
   }
-  const size_t most = tasks.size() + (where_.empty() ? kMaxRangeTasks : 0);
+  const size_t most = tasks.size() + kMaxRangeTasks;
   for (auto& [uuid, collection] : collections_) {
+    if (!CopiesRanges(collection)) continue;
     const bool copies = !collection.pair.uncopied.empty();
     if (!copies && collection.differing.size() > kMaxSuspects) continue;
     for (Range& range : copies ? collection.pair.uncopied : collection.uncompared) {
@@ -212,7 +213,7 @@ void Copier::Round() {
   for (Worker& worker : workers_) {
     if (worker.target.in_doubt()) Fence(worker.target);
   }
-  if (!where_.empty()) ListIds();
+  ListIds();
   {
     std::deque<Task> tasks = MakeTasks();
     const absl::Cleanup drop_done_ranges = [this] {

@@ -80,6 +80,11 @@ class Copier {
   };
   struct Task;
 
+  // One firm's documents are found by the source's own indexes, and a collated collection's are in
+  // another order on each server. So those are listed instead.
+  bool CopiesRanges(const Collection& collection) const {
+    return where_.empty() && collection.pair.collator == nullptr;
+  }
   void Restart(Collection& collection);
   void ListIds();
   std::deque<Task> MakeTasks();
@@ -91,7 +96,8 @@ class Copier {
   Throttle throttle_;
   std::deque<Worker> workers_;
   std::map<std::string, Collection> collections_;
-  std::optional<IdLister> lister_;  // With `where`: of the first collection that needs a scan.
+  std::optional<IdLister> lister_;  // Of the first collection that needs one.
+  std::string listed_;              // Its UUID.
   uint64_t time_;                   // Of the last change.
   uint64_t passed_ = 0;             // See Changes.
   bool comparing_ = false;

@@ -5,6 +5,7 @@
 
 #include "bson/fields.h"
 #include "bson/json.h"
+#include "collation/spec.h"
 #include "mirror/plan.h"
 #include "mirror/schema.h"
 #include "mirror/users.h"
@@ -25,7 +26,7 @@ int64_t DeleteMatches(Link& link, const Namespace& ns, bson::View where) {
   const bson::Document batch_size = Command("batchSize", 1000).Finish();
   bson::Builder find = Command("find", ns.collection);
   find.Add("filter", where).Open("projection").Add("_id", 1).Close().AddAll(batch_size);
-  const bson::Document command = find.Finish();
+  const bson::Document command = find.Add("collation", collation::SpecOf(nullptr)).Finish();
   int64_t deleted = 0;
   link.Retry([&] {
     client::Cursor cursor(link, ns.database, command);
@@ -34,7 +35,8 @@ int64_t DeleteMatches(Link& link, const Namespace& ns, bson::View where) {
       for (const bson::Element& row : cursor.batch()) {
         bson::Builder statement(std::move(statements));
         statement.Open("q").AddAll(ToDocument(row)).AddAll(where).Close();
-        statements = statement.Add("limit", 1).FinishBytes();
+        statements =
+            statement.Add("limit", 1).Add("collation", collation::SpecOf(nullptr)).FinishBytes();
       }
       if (statements.empty()) continue;
       const bson::Document reply = link.WriteEach("delete", ns, {"deletes", statements});

@@ -7,6 +7,7 @@
 #include "bson/decimal.h"
 #include "bson/fields.h"
 #include "bson/json.h"
+#include "collation/spec.h"
 
 namespace underway::mirror {
 namespace {
@@ -37,10 +38,8 @@ bool SameFields(View a, View b, std::initializer_list<std::string_view> names) {
 }
 
 bool SameEntries(View a, View b) {
-  return IsTruthy(a["sparse"]) == IsTruthy(b["sparse"]) &&
-         SameFields(
-             a, b,
-             {"key", "partialFilterExpression", "collation", "weights", "wildcardProjection"});
+  return IsTruthy(a["sparse"]) == IsTruthy(b["sparse"]) && CollatorOf(a) == CollatorOf(b) &&
+         SameFields(a, b, {"key", "partialFilterExpression", "weights", "wildcardProjection"});
 }
 
 // Whether collMod can do the rest.
@@ -54,12 +53,13 @@ bson::Document ToCreate(View original, bool unique, const IndexRules& rules) {
   for (const auto& [name, value] : original) {
     if (name == "expireAfterSeconds" && rules.hold_expiry) {
       out.Add(name, INT32_MAX);
-    } else if (name != "ns" && name != "v" && name != "prepareUnique" &&
+    } else if (name != "ns" && name != "v" && name != "prepareUnique" && name != "collation" &&
                (unique || name != "unique")) {
       out.Add(name, value);
     }
   }
-  return out.Finish();
+  // Without one, it would get the collection's default.
+  return out.Add("collation", collation::SpecOf(CollatorOf(original))).Finish();
 }
 
 void AddModifications(View original, View copy, const IndexRules& rules, Indexes& modify) {
@@ -98,9 +98,16 @@ void PlanShared(View original, const Indexes& copies, IndexSteps& steps) {
 
 }  // namespace
 
+const collation::Collator* CollatorOf(View definition) {
+  const auto spec = bson::Optional(definition, "collation", bson::ToDocument);
+  return spec ? collation::Load(*spec) : nullptr;
+}
+
 void AddCreateOptions(bson::Builder& create, View options, bool to_underway) {
   for (const bson::Element& option : options) {
-    if (option.name != "comment") {
+    if (option.name == "collation") {  // Without its version, which another MongoDB may refuse.
+      create.Add(option.name, collation::SpecOf(CollatorOf(options)));
+    } else if (option.name != "comment") {
       create.Add(option);
     } else if (to_underway) {
       create.AddAll(ToDocument(Field(ToDocument(option), "underwayFormat")));
@@ -123,7 +130,8 @@ bson::Document OptionChanges(View original, View copy) {
 }
 
 bool SameView(View a, View b) {
-  return a["pipeline"].Identical(b["pipeline"]) && SameFields(a, b, {"viewOn", "collation"});
+  return a["pipeline"].Identical(b["pipeline"]) && SameFields(a, b, {"viewOn"}) &&
+         CollatorOf(a) == CollatorOf(b);
 }
 
 IndexSteps PlanIndexes(const Indexes& originals, const Indexes& copies, const IndexRules& rules) {

@@ -7,8 +7,12 @@
 #include <vector>
 
 #include "bson/builder.h"
+#include "collation/fwd.h"
 
 namespace underway::mirror {
+
+// Of an index, or of the options of a collection or a view.
+const collation::Collator* CollatorOf(bson::View definition);
 
 // Adds the fields of `create` for a collection or a view with these options.
 void AddCreateOptions(bson::Builder& create, bson::View options, bool to_underway);

@@ -3,10 +3,13 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <deque>
+#include <map>
 
 #include "bson/fields.h"
 #include "bson/json.h"
-#include "bson/key.h"
+#include "collation/collator.h"
+#include "collation/spec.h"
 
 namespace underway::mirror {
 namespace {
@@ -16,14 +19,21 @@ using bson::Field;
 constexpr size_t kFirstPageDocuments = 1000;
 constexpr size_t kMaxPageDocuments = 10'000;
 constexpr size_t kPageBytes = 1 << 20;
+constexpr size_t kMaxHeldPages = 2;
+
+[[noreturn]] void FailUnequal(bson::Value id) {
+  throw Halt("the sets disagree on what equals the _id {}", bson::ToJson(id));
+}
 
 bool Same(std::optional<bson::View> a, std::optional<bson::View> b) {
   return a && b ? a->bytes() == b->bytes() : !a && !b;
 }
 
 // With a `time`, it reads the source.
-bson::Builder FindIn(const Namespace& ns, const std::string& uuid, uint64_t time) {
+bson::Builder FindIn(const Namespace& ns, const std::string& uuid, uint64_t time,
+                     const collation::Collator* collator) {
   bson::Builder find = Command("find", ns.collection);
+  find.Add("collation", collation::SpecOf(collator));
   find.Add("collectionUUID", bson::Binary{absl::HexStringToBytes(uuid), client::kUuidSubtype});
   if (time != 0) {
     find.Open("readConcern").Add("level", "majority");
@@ -34,7 +44,8 @@ bson::Builder FindIn(const Namespace& ns, const std::string& uuid, uint64_t time
 
 }  // namespace
 
-// One reply's documents, in order of `_id`. A server may cut it short, but never to nothing.
+// One reply's documents, in order of `_id` unless it is collated. A server may cut it short, but
+// never to nothing.
 class Documents::Page {
  public:
   struct Row {
@@ -44,12 +55,12 @@ class Documents::Page {
   };
 
   Page() = default;
-  explicit Page(bson::Document reply) : reply_(std::move(reply)) {
+  Page(bson::Document reply, const collation::Collator* collator) : reply_(std::move(reply)) {
     for (const auto& row : ToArray(Field(ToDocument(Field(reply_, "cursor")), "firstBatch"))) {
       const bson::View document = ToDocument(row);
       const bson::Value id = document["_id"];
-      std::string key = bson::Key(id);
-      if (!rows_.empty() && key <= rows_.back().key) {
+      std::string key = collation::Key(id, collator);
+      if (collator == nullptr && !rows_.empty() && key <= rows_.back().key) {
         throw Halt("the sets disagree on the order of the _id {}", bson::ToJson(id));
       }
       rows_.push_back({std::move(key), id, document});
@@ -81,12 +92,13 @@ Documents::Documents(Link& source, Link& target, const Pair& pair, bson::View wh
       target_{target, pair.target_uuid},
       ns_(Namespace::Parse(pair.ns)),
       where_(where),
+      collator_(pair.collator),
       time_(time),
       findings_(findings) {}
 
 // It leaves no cursor, so a failover costs one request.
 bson::Builder Documents::Find(const Side& side, size_t limit) const {
-  bson::Builder find = FindIn(ns_, side.uuid, &side == &source_ ? time_ : 0);
+  bson::Builder find = FindIn(ns_, side.uuid, &side == &source_ ? time_ : 0, collator_);
   find.Add("hint", "_id_").Add("limit", limit).Add("batchSize", limit).Add("singleBatch", true);
   return find;
 }
@@ -94,7 +106,7 @@ bson::Builder Documents::Find(const Side& side, size_t limit) const {
 Documents::Page Documents::Read(Side& side, bson::Builder& find) {
   bson::Document reply = side.link.Read(ns_.database, find);
   if (&side == &source_) read_time_ = std::max(read_time_, client::OperationTime(reply));
-  return Page(std::move(reply));
+  return {std::move(reply), collator_};
 }
 
 Documents::Page Documents::Read(Side& side, const Range& range, size_t limit) {
@@ -109,7 +121,41 @@ Documents::Page Documents::Read(Side& side, const Range& range, size_t limit) {
   return Read(side, find);
 }
 
+// The server's order is that of its own ICU, so this asks for the rest until it gets nothing. A
+// version may have another `_id` than was asked for, which equals that one.
+void Documents::ReadCollated(Side& side, IdSpan ids, Visit visit) {
+  for (size_t first = 0, count = ids.size(); first < ids.size();) {
+    count = std::min(count, ids.size() - first);
+    std::vector<Version> versions;
+    std::multimap<std::string, size_t> wanted;
+    for (const auto* id : ids.subspan(first, count)) {
+      wanted.emplace(collation::Key(id->second, collator_), versions.size());
+      versions.push_back({id->second});
+    }
+    std::deque<Page> pages;
+    while (!wanted.empty() && pages.size() < kMaxHeldPages) {
+      bson::Builder find = Find(side, wanted.size());
+      find.Open("filter").Open("_id").OpenArray("$in");
+      for (const auto& [key, place] : wanted) find.Push(versions[place].id);
+      Page& page = pages.emplace_back(Read(side, find.Close().Close().Close()));
+      if (page.empty()) wanted.clear();
+      while (!page.empty()) {
+        const Page::Row& row = page.Pop();
+        if (!wanted.contains(row.key)) FailUnequal(row.id);
+        while (auto one = wanted.extract(row.key)) versions[one.mapped()].document = row.document;
+      }
+    }
+    if (!wanted.empty()) {
+      count /= 2;
+      continue;
+    }
+    visit(first, versions);
+    first += count;
+  }
+}
+
 void Documents::Read(Side& side, IdSpan ids, Visit visit) {
+  if (collator_ != nullptr) return ReadCollated(side, ids, visit);
   for (size_t next = 0; next < ids.size();) {
     bson::Builder find = Find(side, ids.size() - next);
     find.Open("sort").Add("_id", 1).Close().Open("filter").Open("_id").OpenArray("$in");
@@ -122,9 +168,7 @@ void Documents::Read(Side& side, IdSpan ids, Visit visit) {
       if (!page.empty() && page.front().key == ids[next]->first)
         version.document = page.Pop().document;
     }
-    if (!page.empty()) {
-      throw Halt("the sets disagree on what equals the _id {}", bson::ToJson(page.front().id));
-    }
+    if (!page.empty()) FailUnequal(page.front().id);
     visit(first, versions);
   }
 }
@@ -227,6 +271,7 @@ void Documents::Send(Verb verb, std::span<const Version> versions, Refused refus
     statement.Open("q").Add("_id", version.id).AddAll(where_).Close();
     verb == Verb::kDelete ? statement.Add("limit", 1)
                           : statement.Add("u", *version.document).Add("upsert", true);
+    if (!where_.empty()) statement.Add("collation", collation::SpecOf(nullptr));
     statements = statement.FinishBytes();
   }
   const auto [command, field] = kNames[static_cast<size_t>(verb)];
@@ -244,7 +289,7 @@ void Documents::Send(Verb verb, std::span<const Version> versions, Refused refus
 IdLister::IdLister(Link& source, Link& target, const Pair& pair, bson::View where, uint64_t time)
     : source_(source), database_(Namespace::Parse(pair.ns).database) {
   const auto find = [&](const std::string& uuid, uint64_t after) {
-    bson::Builder command = FindIn(Namespace::Parse(pair.ns), uuid, after);
+    bson::Builder command = FindIn(Namespace::Parse(pair.ns), uuid, after, pair.collator);
     command.Add("filter", where).Open("projection").Add("_id", 1).Close();
     return command.Add("batchSize", 1).Finish();
   };
@@ -271,7 +316,9 @@ std::vector<Range> Survey(Link& source, Pair& pair, bson::View where) {
   const Namespace ns = Namespace::Parse(pair.ns);
   try {
     bson::Builder count = Command("count", ns.collection);
-    count.Add("query", where).Add("maxTimeMS", kLongestCountMs);
+    count.Add("query", where)
+        .Add("collation", collation::SpecOf(nullptr))
+        .Add("maxTimeMS", kLongestCountMs);
     pair.documents = ToInteger(Field(source.Run(ns.database, count.Finish()), "n"));
   } catch (const Error& error) {
     if (error.code() != Code::kMaxTimeMSExpired) throw;

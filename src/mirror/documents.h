@@ -65,6 +65,7 @@ class Documents {
   Page Read(Side& side, const Range& range, size_t limit);
   using Visit = absl::FunctionRef<void(size_t first, std::span<const Version>)>;
   void Read(Side& side, IdSpan ids, Visit visit);
+  void ReadCollated(Side& side, IdSpan ids, Visit visit);
   void Compare(IdSpan ids, std::span<const Version> versions, Finding::Kind kind);
 
   enum class Verb { kDelete, kInsert, kReplace };
@@ -76,6 +77,7 @@ class Documents {
   Side target_;
   const Namespace ns_;
   const bson::View where_;
+  const collation::Collator* const collator_;
   const uint64_t time_;
   uint64_t read_time_ = 0;
   std::vector<Finding>& findings_;

@@ -1,6 +1,7 @@
 #include "mirror/link.h"
 
 #include "bson/record.h"
+#include "collation/spec.h"
 
 namespace underway::mirror {
 namespace {
@@ -105,6 +106,7 @@ bson::Document Link::WriteEach(std::string_view verb, const Namespace& ns,
 
 bool Link::HasMatch(const Namespace& ns, bson::View filter) {
   bson::Builder find = Command("find", ns.collection);
+  if (!filter.empty()) find.Add("collation", collation::SpecOf(nullptr));
   find.Add("filter", filter).Open("projection").Add("_id", 1).Close().Add("limit", 1);
   return !client::Cursor(*this, ns.database, find.Add("singleBatch", true).Finish())
               .batch()

@@ -79,6 +79,10 @@ void CheckSharedIndexes(Link& source, Link& target, const Listing& originals, Pl
   for (const auto& [name, original] : originals) {
     const Namespace ns = Namespace::Parse(name);
     if (original.is_view || copies[name].uuid.empty()) continue;
+    if (CollatorOf(original.options) != CollatorOf(copies[name].options)) {
+      plan.obstacles.push_back({fmt::format("the sets differ in the default collation of {}", name),
+                                "Make it the same in both first."});
+    }
     const IndexSteps steps = PlanIndexes(ListIndexes(source, ns), ListIndexes(target, ns),
                                          {.only_add = true, .shared = true});
     for (const std::string& index : steps.unequal) {

@@ -46,7 +46,14 @@ class Matcher {
     CreateMissing();
     std::vector<Pair> pairs;
     for (auto& [ns, pair] : pairs_) {
-      if (scope_.where.empty()) Alter(ns);
+      const collation::Collator* const collator = CollatorOf(originals_.at(ns).options);
+      if (collator != CollatorOf(copies_[ns].options)) {
+        throw Halt("{} has another default collation in the target", ns);
+      }
+      if (scope_.where.empty()) {
+        pair.collator = collator;
+        Alter(ns);
+      }
       pairs.push_back(std::move(pair));
     }
     return pairs;
@@ -201,8 +208,7 @@ void Create(Link& target, const Namespace& ns, bson::View options) {
 }
 
 void CheckKind(const std::string& ns, const Listed& original) {
-  for (const char* option :
-       {"capped", "timeseries", "collation", "clusteredIndex", "encryptedFields"}) {
+  for (const char* option : {"capped", "timeseries", "clusteredIndex", "encryptedFields"}) {
     if (!original.is_view && bson::IsTruthy(original.options[option])) {
       throw Halt("{} has the option {}, which a mirror cannot carry", ns, option);
     }

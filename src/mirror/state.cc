@@ -3,6 +3,7 @@
 #include "bson/compare.h"
 #include "bson/json.h"
 #include "bson/record.h"
+#include "collation/spec.h"
 
 namespace underway::mirror {
 
@@ -36,6 +37,7 @@ void Fields(Pair& pair, auto&& field) {
   field("indexed", pair.indexed);
   field("documents", pair.documents);
   field("copied", pair.copied);
+  collation::RecordField(pair.collator, field);
 }
 
 void Fields(Contents& contents, auto&& field) {

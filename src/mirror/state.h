@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "collation/fwd.h"
 #include "mirror/link.h"
 #include "mirror/ranges.h"
 
@@ -70,6 +71,10 @@ struct Pair {
   bool indexed = false;                     // Its indexes have been built once.
   int64_t documents = 0;                    // For display, like the next.
   int64_t copied = 0;
+  // What decides whether two `_id`s are the same. MongoDB finds one only under the collection's
+  // default collation. A move of one firm, which is between Underway sets, always uses the simple
+  // one.
+  const collation::Collator* collator = nullptr;
 };
 
 struct Contents {

@@ -7,6 +7,7 @@
 #include "base/memory_account.h"
 #include "base/operation.h"
 #include "bson/key.h"
+#include "collation/collator.h"
 #include "filter/filter.h"
 #include "query/regex_prefix.h"
 
@@ -29,31 +30,40 @@ struct Field {
   std::string_view path;
   Keyed keyed;
   Room& room;
+  const collation::Collator* collator;
   bool positional = false;
 
   bool many() const { return keyed == Keyed::kPerElement; }
+  Interval Point(Value value) const { return Interval::Point(value, collator); }
+  Edge Before(Value value) const { return Edge::Before(value, collator); }
+  Edge After(Value value) const { return Edge::After(value, collator); }
+  // Whether the keys lie around `operand` as the node compares values with it.
+  bool Agrees(const Node& node, Value operand) const {
+    return node.collator == collator || !collation::HasString(operand);
+  }
 };
 
 std::optional<Bounds> Derive(const Node& node, const Field& field);
 
 void AddEquality(Bounds& bounds, Value operand, const Field& field) {
-  bounds.intervals.push_back(Interval::Point(operand));
+  bounds.intervals.push_back(field.Point(operand));
   if (!field.many()) return;
   // A path that reaches nothing at all also has the key null, yet does not equal null.
   if (operand.is(Type::kNull)) bounds.exact = false;
   if (operand.is(Type::kArray)) {
     const bson::View array = operand.AsView();
     bounds.intervals.push_back(
-        Interval::Point(array.empty() ? Value(Type::kUndefined, "") : array.front().value));
+        field.Point(array.empty() ? Value(Type::kUndefined, "") : array.front().value));
     bounds.exact = false;
   }
 }
 
-void AddPatterns(Bounds& bounds, const filter::Compiled& compiled) {
+void AddPatterns(Bounds& bounds, const filter::Compiled& compiled, const Field& field) {
   if (compiled.patterns.empty()) return;
   for (const filter::Pattern& pattern : compiled.patterns) {
-    bounds.intervals.push_back(
-        Interval::StringsBeginning(RegexPrefix(pattern.text, pattern.options)));
+    bounds.intervals.push_back(field.collator != nullptr ? Interval::Of(Rank::kString)
+                                                         : Interval::StringsBeginning(RegexPrefix(
+                                                               pattern.text, pattern.options)));
   }
   bounds.intervals.push_back(Interval::Of(Rank::kRegex));
   bounds.exact = false;
@@ -93,7 +103,7 @@ std::optional<Bounds> SpanBounds(const filter::Compiled& list, const Field& fiel
   if (!TakeFor(list.values.front(), field) || !TakeFor(list.values.back(), field)) {
     return std::nullopt;
   }
-  return Bounds{{{Edge::Before(list.values.front()), Edge::After(list.values.back())}}};
+  return Bounds{{{field.Before(list.values.front()), field.After(list.values.back())}}};
 }
 
 std::optional<Bounds> RangeBounds(Op op, Value operand, const Field& field) {
@@ -105,7 +115,7 @@ std::optional<Bounds> RangeBounds(Op op, Value operand, const Field& field) {
   if (!TakeFor(operand, field)) return std::nullopt;
   Interval range = Comparable(operand);
   (op == Op::kLt || op == Op::kLte ? range.end : range.begin) =
-      op == Op::kLt || op == Op::kGte ? Edge::Before(operand) : Edge::After(operand);
+      op == Op::kLt || op == Op::kGte ? field.Before(operand) : field.After(operand);
   Bounds bounds{.exact = !field.many() || !operand.is(Type::kNull)};
   if (range.begin.key < range.end.key) bounds.intervals.push_back(std::move(range));
   return bounds;
@@ -124,6 +134,11 @@ std::optional<Bounds> TypeBounds(const filter::Compiled& compiled, const Field& 
 }
 
 std::optional<Bounds> LeafBounds(const Node& node, const Field& field) {
+  const auto agrees = [&](Value operand) { return field.Agrees(node, operand); };
+  if (!(node.op == Op::kIn ? std::ranges::all_of(node.compiled->values, agrees)
+                           : agrees(node.operand))) {
+    return std::nullopt;
+  }
   Bounds bounds{.exact = true};
   switch (node.op) {
     case Op::kEq:
@@ -134,7 +149,7 @@ std::optional<Bounds> LeafBounds(const Node& node, const Field& field) {
     case Op::kRegex:
       if (!TakeFor(*node.compiled, field)) return SpanBounds(*node.compiled, field);
       for (const Value value : node.compiled->values) AddEquality(bounds, value, field);
-      AddPatterns(bounds, *node.compiled);
+      AddPatterns(bounds, *node.compiled, field);
       break;
     case Op::kLt:
     case Op::kLte:
@@ -155,12 +170,12 @@ std::optional<Bounds> ElemMatchBounds(const Node& node, const Field& field) {
   std::optional<Bounds> bounds;
   if (node.op == Op::kElemMatchValue) {
     if (node.path == field.path) {
-      bounds = Derive(node.children.front(), {"", Keyed::kThisElement, field.room});
+      bounds = Derive(node.children.front(), {"", Keyed::kThisElement, field.room, field.collator});
     }
   } else if (field.path.starts_with(node.path) &&
              field.path.substr(node.path.size()).starts_with('.')) {
     const std::string_view inner = field.path.substr(node.path.size() + 1);
-    bounds = Derive(node.children.front(), {inner, Keyed::kPerElement, field.room});
+    bounds = Derive(node.children.front(), {inner, Keyed::kPerElement, field.room, field.collator});
   }
   if (bounds) bounds->exact = false;
   return bounds;
@@ -209,26 +224,28 @@ std::optional<Bounds> NotBounds(const Node& negated, const Field& field) {
 
 // An expression's path gives one value, which is the key unless it is an array or missing. Missing
 // lies just below null, and has its key.
-std::optional<Bounds> ComparisonBounds(std::span<const expr::Expression::Comparison> comparisons,
+std::optional<Bounds> ComparisonBounds(const Node& node,
+                                       std::span<const expr::Expression::Comparison> comparisons,
                                        const Field& field) {
   std::optional<Bounds> bounds;
   for (const auto& [path, value, below, equal, above] : comparisons) {
     if (path != field.path || value.IsNullish() || value.is(Type::kMinKey)) continue;
-    if (!TakeFor(value, field)) continue;
-    Intervals allowed = {Interval::Point(value)};
-    if (below) allowed = {{Edge::Lowest(), equal ? Edge::After(value) : Edge::Before(value)}};
-    if (above) allowed = {{equal ? Edge::Before(value) : Edge::After(value), Edge::Highest()}};
+    if (!field.Agrees(node, value) || !TakeFor(value, field)) continue;
+    Intervals allowed = {field.Point(value)};
+    if (below) allowed = {{Edge::Lowest(), equal ? field.After(value) : field.Before(value)}};
+    if (above) allowed = {{equal ? field.Before(value) : field.After(value), Edge::Highest()}};
     Normalize(allowed);
     bounds = Bounds{bounds ? Intersect(bounds->intervals, allowed) : std::move(allowed)};
   }
   return bounds;
 }
 
-std::optional<Bounds> DisjunctionBounds(const expr::Expression::Disjunction& branches,
+std::optional<Bounds> DisjunctionBounds(const Node& node,
+                                        const expr::Expression::Disjunction& branches,
                                         const Field& field) {
   Bounds any;
   for (const auto& branch : branches) {
-    std::optional<Bounds> one = ComparisonBounds(branch, field);
+    std::optional<Bounds> one = ComparisonBounds(node, branch, field);
     if (!one) return std::nullopt;
     std::ranges::move(one->intervals, std::back_inserter(any.intervals));
   }
@@ -236,10 +253,11 @@ std::optional<Bounds> DisjunctionBounds(const expr::Expression::Disjunction& bra
   return any;
 }
 
-std::optional<Bounds> ExprBounds(const expr::Expression& expression, const Field& field) {
-  std::optional<Bounds> bounds = ComparisonBounds(expression.Comparisons(), field);
+std::optional<Bounds> ExprBounds(const Node& node, const Field& field) {
+  const expr::Expression& expression = *node.compiled->expression;
+  std::optional<Bounds> bounds = ComparisonBounds(node, expression.Comparisons(), field);
   for (const expr::Expression::Disjunction& branches : expression.Disjunctions()) {
-    std::optional<Bounds> any = DisjunctionBounds(branches, field);
+    std::optional<Bounds> any = DisjunctionBounds(node, branches, field);
     if (any)
       bounds =
           Bounds{bounds ? Intersect(bounds->intervals, any->intervals) : std::move(any->intervals)};
@@ -258,7 +276,7 @@ std::optional<Bounds> Derive(const Node& node, const Field& field) {
     case Op::kNor:
       return NotBounds(node.children.front(), field);
     case Op::kExpr:
-      return ExprBounds(*node.compiled->expression, field);
+      return ExprBounds(node, field);
     case Op::kElemMatchObject:
     case Op::kElemMatchValue:
       return ElemMatchBounds(node, field);
@@ -275,7 +293,8 @@ bool LeafImplies(const Node& given, const Node& wanted) {
     return (given.compiled->types & ~wanted.compiled->types).none();
   }
   Room room;
-  const Field field{given.path, Keyed::kThisElement, room};
+  const Field field{given.path, Keyed::kThisElement, room,
+                    wanted.collator != nullptr ? wanted.collator : given.collator};
   const std::optional<Bounds> narrow = LeafBounds(given, field);
   const std::optional<Bounds> wide = LeafBounds(wanted, field);
   return narrow && wide && wide->exact && IsSubset(narrow->intervals, wide->intervals);
@@ -303,10 +322,11 @@ bool Room::Take(size_t count, size_t bytes) {
 }
 
 std::optional<Bounds> BoundsOf(const Node& node, const index::KeyField& field, bool multikey,
-                               Room& room) {
+                               Room& room, const collation::Collator* collator) {
   const Keyed keyed = multikey ? Keyed::kPerElement : Keyed::kOnce;
   Room left = room;
-  std::optional<Bounds> bounds = Derive(node, {field.path, keyed, left, field.positional});
+  std::optional<Bounds> bounds =
+      Derive(node, {field.path, keyed, left, collator, field.positional});
   // A filter also tries a position as a name in each element, and may so reach a missing value
   // that has no key.
   if (bounds && multikey && field.positional && ContainsNull(bounds->intervals)) bounds.reset();

@@ -38,9 +38,10 @@ struct Bounds {
   bool exact = false;
 };
 
-// Nothing if the node does not narrow the field.
+// Nothing if the node does not narrow the field, whose keys are made with `collator`.
 std::optional<Bounds> BoundsOf(const filter::Node& node, const index::KeyField& field,
-                               bool multikey, Room& room);
+                               bool multikey, Room& room,
+                               const collation::Collator* collator = nullptr);
 
 // Different elements of an array may meet two conditions, so on a multikey field their bounds
 // cannot be intersected. This tells whether `a` is the better one to keep.

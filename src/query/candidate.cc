@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "bson/key.h"
 #include "filter/path.h"
 #include "index/spec.h"
 
@@ -110,7 +111,8 @@ class Binder {
     bool rivals = false;
     for (size_t c = 0; c < conjuncts_.size(); ++c) {
       if (many && (forgone_.conjuncts & Bit(c)) != 0) continue;
-      std::optional<Bounds> bounds = BoundsOf(*conjuncts_[c], field, many, room_);
+      std::optional<Bounds> bounds =
+          BoundsOf(*conjuncts_[c], field, many, room_, table_.collator());
       if (!bounds || (many && !MayTake(field, *conjuncts_[c], bounds->intervals))) continue;
       if (many && intervals) {
         rivals = true;
@@ -158,19 +160,35 @@ struct OrderPart {
   const KeyField* field;
   bool multikey;
   size_t points;  // how many values the bounds allow, or 0 for a range
+  const collation::Collator* collator;
+  bool strings;  // whether the bounds allow a value that has one
+
+  bool IsOrderedBy(const collation::Collator* wanted) const {
+    return collator == wanted || !strings;
+  }
 };
 using TableOrder = absl::InlinedVector<OrderPart, 6>;
+
+bool AllowStrings(const Intervals& intervals) {
+  static const std::string begin = bson::RankBegin(bson::Rank::kString);
+  static const std::string end = bson::RankEnd(bson::Rank::kArray);
+  const auto* const first = FirstNotBelow(intervals, begin);
+  return first != intervals.end() && first->begin.key < end;
+}
 
 void AddOrder(TableOrder& order, const Table& table, const FieldBounds& bounds) {
   for (size_t i = 0; i < table.fields().size(); ++i) {
     const bool points = i < bounds.size() && AllPoints(bounds[i]);
-    order.push_back({&table.fields()[i], table.multikey(i), points ? bounds[i].size() : 0});
+    order.push_back({&table.fields()[i], table.multikey(i), points ? bounds[i].size() : 0,
+                     table.collator(), i >= bounds.size() || AllowStrings(bounds[i])});
   }
 }
 
-bool IsConstant(const TableOrder& order, std::string_view path) {
+bool IsConstant(const TableOrder& order, std::string_view path,
+                const collation::Collator* collator) {
   return std::ranges::any_of(order, [&](const OrderPart& part) {
-    return part.points == 1 && !part.multikey && part.field->path == path;
+    return part.points == 1 && !part.multikey && part.field->path == path &&
+           (part.collator == nullptr || part.IsOrderedBy(collator));
   });
 }
 
@@ -200,15 +218,17 @@ void FitOrder(const Goal& goal, Candidate& out) {
   size_t merged_fields = 0;
   size_t i = 0;
   for (const auto& [path, direction] : goal.sort) {
-    if (IsConstant(order, path)) continue;
+    if (IsConstant(order, path, goal.collator)) continue;
     for (; i < order.size() && order[i].field->path != path; ++i) {
-      if (order[i].points == 1 || IsConstant(order, order[i].field->path)) continue;
+      if (order[i].points == 1 || IsConstant(order, order[i].field->path, order[i].collator))
+        continue;
       scans *= order[i].points;
       if (backward || scans == 0 || scans > kMaxMergedScans) return;
       if (scans * goal.filter_bytes > kMaxCopiedFilterBytes) return;
       merged_fields = i + 1;
     }
     if (i == order.size() || (order[i].multikey && !MeetsEveryElement(out, i))) return;
+    if (!order[i].IsOrderedBy(goal.collator)) return;
     const bool against = order[i++].field->descending != index::IsDescending(direction);
     if (backward.value_or(against) != against) return;
     backward = against;
@@ -221,6 +241,8 @@ void FitOrder(const Goal& goal, Candidate& out) {
 void FitDistinct(const Goal& goal, Candidate& out) {
   const std::string_view path = goal.distinct_path;
   if (!goal.sort.empty() && (!out.ordered || out.merged_fields != 0)) return;
+  // It skips values that the index takes for equal.
+  if (out.table.collator() != nullptr && out.table.collator() != goal.collator) return;
   const bool by_element = goal.distinct_elements && goal.conjuncts.empty() &&
                           out.table.index() != nullptr && !out.table.index()->generator->dotted();
   for (size_t i = 0; i < out.table.fields().size(); ++i) {
@@ -242,7 +264,7 @@ bool HasFields(const Table& table, const Node& node) {
 
 void FitCovering(const Goal& goal, Candidate& out) {
   const Table& table = out.table;
-  if (table.index() == nullptr || table.index()->generator->dotted()) return;
+  if (table.index() == nullptr || !table.index()->generator->decodable()) return;
   out.covers_filter = out.exact || std::ranges::all_of(goal.conjuncts, [&](const Node* node) {
                         return HasFields(table, *node);
                       });

@@ -127,7 +127,8 @@ struct Candidate {
   // the above, only `narrows_scan`, `ordered` and `reordered` apply.
   const filter::Node* disjunction = nullptr;
   std::vector<Candidate> branches;
-  bson::View merged_by;             // the sort, if it is ordered
+  bson::View merged_by;  // the sort, if it is ordered
+  const collation::Collator* merged_with = nullptr;
   std::vector<Clause> clauses;      // of a branch, from the innermost
   bool has_other_branches = false;  // which sizes might favour
 

@@ -36,8 +36,8 @@ bool IsEmpty(const store::CollectionView* collection) {
 // The key by which a plan sorts its results.
 class ResultKey {
  public:
-  ResultKey(bson::View order, std::optional<TieOrder> ties) : ties_(std::move(ties)) {
-    if (!order.empty()) sort_.emplace(order);
+  ResultKey(const Goal& goal, std::optional<TieOrder> ties) : ties_(std::move(ties)) {
+    if (!goal.sort.empty()) sort_.emplace(goal.sort, goal.collator);
   }
 
   // Valid until the next call. It may stop short if `sorter` would drop the document anyway.
@@ -112,7 +112,8 @@ std::unique_ptr<Reducer::Part> SortInput::NewPart() {
 bool MindsTies(const Query& query) {
   const bool reads_nothing =
       query.fields != nullptr && !query.fields->whole_document && query.fields->names.empty();
-  return !query.any_order && !reads_nothing && query.sort["_id"].missing();
+  return !query.any_order && !reads_nothing &&
+         (query.sort["_id"].missing() || query.collator != nullptr);
 }
 
 bool NarrowsAny(const Candidate& candidate, std::span<const std::string> paths) {
@@ -143,6 +144,7 @@ Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::strin
     return;
   }
   goal_.collection = shared_.collection;
+  goal_.collator = query.collator;
   goal_.filter_bytes = shared_.filter->spec().bytes().size();
   for (const filter::Node& node : shared_.filter->root().conjuncts()) {
     goal_.conjuncts.push_back(&node);
@@ -258,7 +260,7 @@ void Execution::SortWithFailures(Operation& op) {
   sorted_as_ = Sorted::kDocuments;
   const Candidate everything{.table = Table::Documents(*goal_.collection), .exact = true};
   const std::unique_ptr<Source> source = OpenSource(everything, shared_);
-  ResultKey key(goal_.sort, TiesFor(everything));
+  ResultKey key(goal_, TiesFor(everything));
   std::string failed_key;
   while (source->Advance(op)) {
     const bson::View document = source->Current(op);
@@ -291,7 +293,7 @@ void Execution::NoteFieldsRead(const Candidate& winner) {
 
 void Execution::SortDocuments(Operation& op) {
   const Candidate& winner = candidates_[winner_];
-  const auto make_key = [&] { return ResultKey(goal_.sort, TiesFor(winner)); };
+  const auto make_key = [&] { return ResultKey(goal_, TiesFor(winner)); };
   SortInput input(make_key, shared_.fields, wanted(), *sorter_);
   shared_.reducer = &input;
   const absl::Cleanup end = [this] {
@@ -306,7 +308,7 @@ void Execution::SortDocuments(Operation& op) {
 
 void Execution::SortEntries(Operation& op) {
   sorted_as_ = Sorted::kDocumentKeys;
-  ResultKey key(goal_.sort, TiesFor(candidates_[winner_]));
+  ResultKey key(goal_, TiesFor(candidates_[winner_]));
   std::string bytes;
   while (source_->Advance(op)) {
     const Source::Entry entry = source_->CurrentEntry(op);

@@ -5,6 +5,7 @@
 #include <chrono>
 
 #include "bson/builder.h"
+#include "collation/spec.h"
 #include "query/source.h"
 
 namespace underway::query {
@@ -53,6 +54,7 @@ void AddKeys(Builder& stage, const Candidate& candidate) {
     const catalog::IndexSpec& spec = table.index()->definition->spec;
     stage.Add("isUnique", spec.unique).Add("isSparse", spec.sparse);
     stage.Add("isPartial", spec.partial_filter.has_value());
+    if (spec.collator != nullptr) stage.Add("collation", collation::SpecOf(spec.collator));
   }
   stage.Open("indexBounds");
   for (size_t i = 0; i < table.fields().size(); ++i) {

@@ -13,7 +13,7 @@ namespace underway::query {
 namespace {
 
 bool IsIdEquality(const filter::Node& node) {
-  return node.op == filter::Op::kEq && node.path == "_id";
+  return node.op == filter::Op::kEq && node.path == "_id" && node.collator == nullptr;
 }
 
 // The commonest query, {_id: x} and nothing else, needs no planning.

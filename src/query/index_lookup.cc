@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "collation/collator.h"
 #include "filter/path.h"
 #include "query/explain.h"
 #include "query/planner.h"
@@ -79,8 +80,8 @@ class IndexLookup : public Plan {
     const std::span<const Node> conjuncts = query_.filter->root().conjuncts();
     std::string key;
     for (size_t i = 0; i < conjuncts.size(); ++i) {
-      bson::AppendKey(key, conjuncts[prepared_->conditions[i]].operand,
-                      index.generator->fields()[i].descending);
+      collation::AppendKey(key, conjuncts[prepared_->conditions[i]].operand,
+                           index.generator->collator(), index.generator->fields()[i].descending);
     }
     cursor_ = collection_.ScanIndexGroup(index, {key, conjuncts.size(), WantedBy(query_)},
                                          prepared_->direction);
@@ -116,6 +117,9 @@ bool DescribeShape(const store::CollectionView& collection, const Query& query, 
   PutFixed(out, collection.version());
   PutFixed<uint8_t>(out, conjuncts.size());
   PutFixed(out, query.any_order);
+  PutFixed(out, reinterpret_cast<uintptr_t>(query.collator));
+  // An index of another collation serves any value but a string.
+  for (const Node& node : conjuncts) PutFixed(out, node.operand.is(Type::kString));
   if (!add(query.sort.bytes()) || !std::ranges::all_of(conjuncts, add, &Node::path)) return false;
   if (query.fields == nullptr) return true;
   PutFixed(out, query.fields->whole_document);

@@ -7,6 +7,7 @@
 
 #include "bson/json.h"
 #include "bson/key.h"
+#include "collation/collator.h"
 
 namespace underway::query {
 namespace {
@@ -28,13 +29,17 @@ std::string EdgeText(const Edge& edge) {
 
 }  // namespace
 
-Edge Edge::Before(bson::Value value) { return {bson::Key(value), value}; }
-Edge Edge::After(bson::Value value) { return {bson::PrefixEnd(bson::Key(value)), value, true}; }
+Edge Edge::Before(bson::Value value, const collation::Collator* collator) {
+  return {collation::Key(value, collator), value};
+}
+Edge Edge::After(bson::Value value, const collation::Collator* collator) {
+  return {bson::PrefixEnd(collation::Key(value, collator)), value, true};
+}
 Edge Edge::Before(bson::Rank rank) { return {bson::RankBegin(rank)}; }
 Edge Edge::After(bson::Rank rank) { return {bson::RankEnd(rank), {}, true}; }
 
-Interval Interval::Point(bson::Value value) {
-  Interval interval{Edge::Before(value), {{}, value, true}, true};
+Interval Interval::Point(bson::Value value, const collation::Collator* collator) {
+  Interval interval{Edge::Before(value, collator), {{}, value, true}, true};
   interval.end.key = bson::PrefixEnd(interval.begin.key);
   return interval;
 }

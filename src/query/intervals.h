@@ -12,6 +12,7 @@
 
 #include "bson/compare.h"
 #include "bson/value.h"
+#include "collation/fwd.h"
 
 namespace underway::query {
 
@@ -22,8 +23,8 @@ struct Edge {
   bson::Value value;
   bool after = false;
 
-  static Edge Before(bson::Value value);
-  static Edge After(bson::Value value);
+  static Edge Before(bson::Value value, const collation::Collator* collator = nullptr);
+  static Edge After(bson::Value value, const collation::Collator* collator = nullptr);
   static Edge Before(bson::Rank rank);
   static Edge After(bson::Rank rank);
   static Edge Lowest() { return {"\x01"}; }
@@ -35,7 +36,7 @@ struct Interval {
   Edge end;
   bool point = false;  // holds only the key begin.key
 
-  static Interval Point(bson::Value value);
+  static Interval Point(bson::Value value, const collation::Collator* collator = nullptr);
   static Interval Of(bson::Rank rank) { return {Edge::Before(rank), Edge::After(rank)}; }
   static Interval All() { return {Edge::Lowest(), Edge::Highest()}; }
   static Interval StringsBeginning(std::string_view prefix);

@@ -163,8 +163,10 @@ std::optional<Candidate> PlanUnion(const Goal& goal, size_t conjunct, bool order
   const Node& node = *goal.conjuncts[conjunct];
   const size_t most = ordered ? kMaxMergedBranches : kMaxUnionBranches;
   if (node.op != filter::Op::kOr || node.children.size() > most) return std::nullopt;
-  Candidate whole{
-      .narrows_scan = uint64_t{1} << conjunct, .ordered = ordered, .disjunction = &node};
+  Candidate whole{.narrows_scan = uint64_t{1} << conjunct,
+                  .ordered = ordered,
+                  .disjunction = &node,
+                  .merged_with = goal.collator};
   if (ordered) whole.merged_by = goal.sort;
   const size_t copied_bytes = node.children.size() * goal.filter_bytes;
   const bool with_rest = copied_bytes <= kMaxCopiedFilterBytes;
@@ -172,7 +174,8 @@ std::optional<Candidate> PlanUnion(const Goal& goal, size_t conjunct, bool order
     Goal part{.collection = goal.collection,
               .filter_bytes = std::min(copied_bytes, kMaxCopiedFilterBytes),
               .sort = whole.merged_by,
-              .ties = goal.ties};
+              .ties = goal.ties,
+              .collator = goal.collator};
     for (const Node& own : node.children[i].conjuncts()) part.conjuncts.push_back(&own);
     const size_t own = std::min(part.conjuncts.size(), kMaxConjuncts);
     if (with_rest)
@@ -212,7 +215,11 @@ std::optional<Candidate> FollowHint(const Goal& goal, bson::Value hint) {
     CheckNatural(hint.AsView().front().value);
     return NaturalScan(goal);
   }
-  if (Names(hint, "_id_", id_key)) return Consider(Table::ById(*goal.collection), goal, true);
+  const bool has_own_id_index =
+      goal.collator != nullptr && goal.collator == goal.collection->definition().collator;
+  if (!has_own_id_index && Names(hint, "_id_", id_key)) {
+    return Consider(Table::ById(*goal.collection), goal, true);
+  }
   const auto named = [&](const catalog::Index& index) {
     return !index.spec.hidden && Names(hint, index.spec.name, index.spec.key);
   };

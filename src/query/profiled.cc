@@ -5,8 +5,8 @@
 namespace underway::query {
 
 std::shared_ptr<const Shape> ShapeOf(const Query& query) {
-  return query.filter != nullptr ? Shape::Of(query.filter->root(), query.sort)
-                                 : Shape::Of({}, query.sort);
+  return query.filter != nullptr ? Shape::Of(query.filter->root(), query.sort, query.collator)
+                                 : Shape::Of({}, query.sort, query.collator);
 }
 
 void Batches::End(const Plan& plan) {

@@ -10,6 +10,8 @@
 
 #include "base/sort_distinct.h"
 #include "bson/builder.h"
+#include "bson/json.h"
+#include "collation/spec.h"
 #include "expr/utf8.h"
 #include "index/spec.h"
 
@@ -221,14 +223,16 @@ bool Advice::IsServedBy(bson::View other) const {
   return fixed == fixed_there && reversed.size() <= 1;
 }
 
-std::shared_ptr<const Shape> Shape::Of(const Node& filter, bson::View sort) {
+std::shared_ptr<const Shape> Shape::Of(const Node& filter, bson::View sort,
+                                       const collation::Collator* collator) {
   thread_local absl::flat_hash_map<uint64_t, std::shared_ptr<const Shape>> met;
   if (met.size() == kShapesPerThread) met.clear();
-  const uint64_t hash = HashShape(filter, sort);
+  const uint64_t hash = HashShape(filter, sort) + reinterpret_cast<uintptr_t>(collator);
   std::shared_ptr<const Shape>& shape = met[hash];
-  if (!shape)
-    shape = std::make_shared<Shape>(hash, DescribeShape(filter, sort), Advise(filter, sort));
-  return shape;
+  if (shape) return shape;
+  std::string text = DescribeShape(filter, sort);
+  if (collator != nullptr) text += " collation " + bson::ToJson(collation::SpecOf(collator));
+  return shape = std::make_shared<Shape>(hash, std::move(text), Advise(filter, sort), collator);
 }
 
 }  // namespace underway::query

@@ -23,13 +23,15 @@ struct Advice {
 
 struct Shape {
   // Each thread keeps the shapes that it has met lately, so this usually costs only a hash.
-  static std::shared_ptr<const Shape> Of(const filter::Node& filter, bson::View sort);
+  static std::shared_ptr<const Shape> Of(const filter::Node& filter, bson::View sort,
+                                         const collation::Collator* collator = nullptr);
 
   uint64_t hash = 0;
   // Such as {due: {$lt: ?}, firm: ?} sort {due: -1}, cut short at about a kilobyte.
   std::string text;
   // One index, or one for each branch of an $or. None if no index can help.
   std::vector<Advice> advice;
+  const collation::Collator* collator = nullptr;  // Of the queries, and so of the indexes for them.
 };
 
 }  // namespace underway::query

@@ -30,6 +30,8 @@ std::optional<PlainOrder> PlainOrderOf(const Candidate* candidate, const Goal& g
   const Table& table = candidate->table;
   PlainOrder order{.backward = candidate->direction == store::Direction::kBackward};
   if (table.kind() == Table::Kind::kDocuments) return order;
+  // Results that tie under one collation need not tie under another.
+  if (table.collator() != nullptr || goal.collator != nullptr) return std::nullopt;
   for (size_t i = candidate->merged_fields; i < table.fields().size(); ++i) {
     const index::KeyField& field = table.fields()[i];
     if (i < candidate->bounds.size() && OnePoint(candidate->bounds[i])) continue;

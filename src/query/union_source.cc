@@ -53,7 +53,7 @@ class MergedUnion : public Source {
   MergedUnion(const Candidate& candidate, SharedState& shared)
       : candidate_(candidate),
         shared_(shared),
-        key_(candidate.merged_by),
+        key_(candidate.merged_by, candidate.merged_with),
         heads_(candidate.branches.size()) {
     for (size_t i = heads_.size(); i-- > 0;) spent_.push_back(i);
   }

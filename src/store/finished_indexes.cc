@@ -169,6 +169,11 @@ bool FinishedIndexes::Save(catalog::CollectionId collection, std::span<const Pre
     return saved.ticket && database->IsDurable(*saved.ticket);
   });
   if (saved_.size() == kMaxBuilds || term_start() > database->durable_position()) return false;
+  const auto has_key_version = [snapshot = store_.Current()](Prefix prefix) {
+    const CollectionView* owner = snapshot->FindOwner(prefix);
+    return owner != nullptr && !owner->layout().Find(prefix)->key_version.empty();
+  };
+  if (std::ranges::any_of(targets, has_key_version)) return false;  // The file does not hold it.
   Saved saved{.collection = collection, .position = frozen_at, .witness = std::move(witness)};
   store_.Run([&](Step& step) {
     const Copy& live = step.layout(collection).live;

@@ -49,7 +49,10 @@ class Validator {
  public:
   Validator(const CollectionView& collection, const Pacing& pace)
       : collection_(collection), snapshot_(collection.snapshot()), pace_(pace) {
-    if (collection.format().version == 2) audits_.push_back({"_id_", &collection.targets()[1]});
+    if (collection.format().version == 2) {
+      const bool second = collection.definition().lists_id_index();
+      audits_.push_back({second ? "_id_ (bytes)" : "_id_", &collection.targets()[1]});
+    }
     for (const IndexView& index : collection.ReadyIndexes()) {
       const catalog::IndexSpec& spec = index.definition->spec;
       audits_.push_back({spec.name, collection.FindTarget(index.prefix), spec.unique});
@@ -106,7 +109,7 @@ class Validator {
     if (array_cluster && !collection_.cluster_multikey()) {
       Report("the cluster field holds an array but is not marked so");
     }
-    if (collection_.format().version == 1) {
+    if (collection_.format().version == 1 && !collection_.definition().lists_id_index()) {
       result_.keys_per_index.emplace_back("_id_", result_.documents);
     }
   }

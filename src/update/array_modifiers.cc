@@ -5,8 +5,8 @@
 
 #include "base/error.h"
 #include "bson/builder.h"
-#include "bson/compare.h"
 #include "bson/fields.h"
+#include "collation/collator.h"
 #include "expr/array_order.h"
 #include "filter/filter.h"
 #include "update/modifier.h"
@@ -42,6 +42,7 @@ size_t Clamp(int64_t offset, size_t size) {
 }
 
 struct Push {
+  const collation::Collator* collator;
   Elements values;
   std::optional<int64_t> position;
   std::optional<expr::ArrayOrder> order;
@@ -51,7 +52,7 @@ struct Push {
     Elements elements = OldElements(site, "$push");
     const size_t at = position ? Clamp(*position, elements.size()) : elements.size();
     elements.insert(elements.begin() + at, values.begin(), values.end());
-    if (order) order->Sort(elements);
+    if (order) order->Sort(elements, collator);
     const std::span<const Value> all = elements;
     if (!slice) return MakeArray(site, all);
     const size_t cut = Clamp(*slice, all.size());
@@ -83,8 +84,8 @@ Modifier RemoveIf(std::string_view name, Predicate matches) {
 
 }  // namespace
 
-Modifier ParsePush(const Element& field, const Variables&) {
-  Push push;
+Modifier ParsePush(const Element& field, const Variables& variables) {
+  Push push{variables.collator()};
   if (!field.value.is(Type::kDocument) || field.value.AsView()["$each"].missing()) {
     push.values = {field.value};
     return {.apply = std::move(push), .appends = true};
@@ -98,7 +99,7 @@ Modifier ParsePush(const Element& field, const Variables&) {
   return {.apply = std::move(push), .appends = appends};
 }
 
-Modifier ParseAddToSet(const Element& field, const Variables&) {
+Modifier ParseAddToSet(const Element& field, const Variables& variables) {
   Elements values = {field.value};
   if (field.value.is(Type::kDocument) && field.value.AsView().front().name == "$each") {
     const Value each = field.value.AsView().front().value;
@@ -106,9 +107,10 @@ Modifier ParseAddToSet(const Element& field, const Variables&) {
     if (field.value.AsView().Count() > 1) Fail(Code::kBadValue, "$addToSet takes only $each");
     values = expr::ElementsOf(each.AsView());
   }
-  return {[values = std::move(values)](const Site& site) {
+  const collation::Less less{variables.collator()};
+  return {[values = std::move(values), less](const Site& site) {
     Elements elements = OldElements(site, "$addToSet");
-    std::set<Value, bson::ValueLess> absent(values.begin(), values.end());
+    std::set<Value, collation::Less> absent(values.begin(), values.end(), less);
     for (const Value element : elements) absent.erase(element);
     if (absent.empty() && !site.old.missing()) return site.old;
     for (const Value value : values) {
@@ -143,18 +145,20 @@ Modifier ParsePull(const Element& field, const Variables& variables) {
                       return element.is(Type::kDocument) && test.Matches(element.AsView());
                     });
   }
-  return RemoveIf("$pull",
-                  [condition](Value element) { return bson::Compare(element, condition) == 0; });
+  return RemoveIf("$pull", [condition, collator = variables.collator()](Value element) {
+    return collation::Compare(element, condition, collator) == 0;
+  });
 }
 
-Modifier ParsePullAll(const Element& field, const Variables&) {
+Modifier ParsePullAll(const Element& field, const Variables& variables) {
   if (!field.value.is(Type::kArray)) {
     Fail(Code::kBadValue, "$pullAll of '{}' takes an array", field.name);
   }
   Elements values = expr::ElementsOf(field.value.AsView());
-  std::ranges::sort(values, bson::ValueLess());
-  return RemoveIf("$pullAll", [values = std::move(values)](Value element) {
-    return std::ranges::binary_search(values, element, bson::ValueLess());
+  const collation::Less less{variables.collator()};
+  std::ranges::sort(values, less);
+  return RemoveIf("$pullAll", [values = std::move(values), less](Value element) {
+    return std::ranges::binary_search(values, element, less);
   });
 }
 

@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "base/types.h"
 #include "bson/compare.h"
+#include "collation/collator.h"
 #include "expr/number.h"
 #include "expr/path.h"
 #include "update/timestamps.h"
@@ -49,9 +50,10 @@ Modifier ParseArithmetic(const Element& field, const Variables&) {
 }
 
 template <int kSign>
-Modifier ParseExtreme(const Element& field, const Variables&) {
-  const auto apply = [](const Site& site) {
-    const bool passes = site.old.missing() || bson::Compare(site.operand, site.old) == kSign;
+Modifier ParseExtreme(const Element& field, const Variables& variables) {
+  const auto apply = [collator = variables.collator()](const Site& site) {
+    const bool passes =
+        site.old.missing() || collation::Compare(site.operand, site.old, collator) == kSign;
     return passes ? site.operand : site.old;
   };
   return {.apply = apply, .operand = field.value};

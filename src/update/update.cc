@@ -13,6 +13,7 @@
 #include "base/short_bytes.h"
 #include "base/types.h"
 #include "bson/compare.h"
+#include "collation/collator.h"
 #include "filter/filter.h"
 #include "project/projection.h"
 #include "update/description.h"
@@ -156,7 +157,9 @@ const filter::Node* SoleEquality(const filter::Node& node) {
     }
     if (each.op != filter::Op::kEq) return nullptr;
     if (sole == nullptr) sole = &each;
-    if (each.path != sole->path || bson::Compare(each.operand, sole->operand) != 0) return nullptr;
+    if (each.path != sole->path ||
+        collation::Compare(each.operand, sole->operand, each.collator) != 0)
+      return nullptr;
   }
   return sole;
 }
@@ -232,7 +235,8 @@ bool Update::ShareProgram(View operators) {
 
 Update Update::Parse(Value spec, View array_filters, const expr::Variables& variables) {
   Update update;
-  if (spec.is(Type::kDocument) && array_filters.empty() && update.ShareProgram(spec.AsView())) {
+  if (spec.is(Type::kDocument) && array_filters.empty() && variables.collator() == nullptr &&
+      update.ShareProgram(spec.AsView())) {
     return update;
   }
   update.operands_.clear();

@@ -28,8 +28,8 @@ std::span<const Value> ValuesOf(const filter::Node& node) {
   std::span<const Value> values;
   if (node.op == filter::Op::kEq) values = {&node.operand, 1};
   if (node.op == filter::Op::kIn && node.compiled->patterns.empty()) values = node.compiled->values;
-  const bool usable =
-      values.size() <= kMostValues && std::ranges::none_of(values, &Value::IsNullish);
+  const bool usable = node.collator == nullptr && values.size() <= kMostValues &&
+                      std::ranges::none_of(values, &Value::IsNullish);
   return usable ? values : std::span<const Value>();
 }
 

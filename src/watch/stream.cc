@@ -41,7 +41,7 @@ Stream::Stream(member::Member& member, std::shared_ptr<ChunkCache> cache, Spec s
 Stream::~Stream() { cache_->RemoveStream(); }
 
 void Stream::Start() {
-  variables_ = expr::Variables::FromLet(spec_.let);
+  variables_ = expr::Variables::FromLet(spec_.let, WallMillis(), spec_.collator);
   stages_.emplace(spec_.pipeline, variables_);
   interest_ = Interest::Of(spec_.scope, spec_.form, stages_->first_filters());
   const store::Snapshot& now = SnapshotWith(0);

@@ -23,6 +23,7 @@ struct Spec {
   event::Form form;
   bson::Document pipeline;  // An array, which begins with $changeStream.
   bson::Document let;
+  const collation::Collator* collator = nullptr;
   // With neither, it starts at what this member has applied.
   std::optional<Token> after;
   std::optional<uint64_t> from_time;

@@ -1,5 +1,6 @@
 #include "write/action.h"
 
+#include "collation/spec.h"
 #include "expr/utf8.h"
 #include "query/find.h"
 #include "update/stored.h"
@@ -15,9 +16,9 @@ constexpr size_t kMaxErrorMessageBytes = 4 << 10;
 }  // namespace
 
 Action::Action(Verb verb, const Statement& statement, const expr::Variables& variables)
-    : verb_(verb), statement_(statement) {
+    : verb_(verb), statement_(statement), collator_(variables.collator()) {
   if (verb == Verb::kInsert) return;
-  filter_ = filter::Filter::Parse(statement.filter, variables);
+  filter_ = filter::Filter::ParseGuarded(statement.guard, statement.filter, variables);
   if (verb == Verb::kUpdate) {
     update_ = update::Update::Parse(statement.update, statement.array_filters, variables);
     if (statement.multi && update_->IsReplacement()) {
@@ -80,6 +81,13 @@ Proposal Action::Create(const Rules& rules) const {
   if (update_) result.upserted_id = bson::OwnedValue(edit.document.view().front().value);
   if (statement_.image == Image::kAfter) result.image = edit.document;
   return {std::move(edit), std::move(result)};
+}
+
+void SetVariables(std::optional<expr::Variables>& variables, const Request& request,
+                  const Statement& statement, const collation::Collator* inherited) {
+  const collation::Collator* const collator = collation::Parse(statement.collation, inherited);
+  if (variables && variables->collator() == collator) return;
+  variables = expr::Variables::FromLet(request.let, request.now_millis, collator);
 }
 
 int64_t TicksToParse(const Statement& statement) {

@@ -20,11 +20,12 @@ struct Proposal {
 
 class Action {
  public:
-  // Throws if the statement is malformed. Borrows it.
+  // Throws if the statement is malformed. Borrows it. The variables have its collation.
   Action(Verb verb, const Statement& statement, const expr::Variables& variables);
 
   const Statement& statement() const { return statement_; }
   const filter::Filter& filter() const { return filter_; }
+  const collation::Collator* collator() const { return collator_; }
   // The only _id that the statement can match, if it needs no plan.
   const std::optional<std::string>& id_key() const { return id_key_; }
   bool NeedsPlan() const { return verb_ != Verb::kInsert && !id_key_; }
@@ -50,10 +51,15 @@ class Action {
 
   Verb verb_;
   const Statement& statement_;
+  const collation::Collator* collator_;
   filter::Filter filter_;
   std::optional<update::Update> update_;
   std::optional<std::string> id_key_;
 };
+
+// Makes `variables` those of one statement. `inherited` is the collection's default collation.
+void SetVariables(std::optional<expr::Variables>& variables, const Request& request,
+                  const Statement& statement, const collation::Collator* inherited);
 
 // What parsing it costs, for Operation::Tick.
 int64_t TicksToParse(const Statement& statement);

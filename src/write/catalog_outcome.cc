@@ -4,7 +4,7 @@
 #include <map>
 
 #include "bson/builder.h"
-#include "bson/json.h"
+#include "collation/spec.h"
 #include "index/spec.h"
 
 namespace underway::write {
@@ -87,10 +87,11 @@ void AddModifications(const Collection& old, const Collection& now, std::vector<
 }
 
 Notice Creation(const Collection& collection) {
-  static const bson::Document kIdIndex =
-      bson::FromJson(R"({"idIndex": {"v": 2, "key": {"_id": 1}, "name": "_id_"}})");
   return {Kind::kCreate, collection.id, collection.ns,
-          bson::Builder().AddAll(CollectionOptions(collection)).AddAll(kIdIndex).Finish()};
+          bson::Builder()
+              .AddAll(CollectionOptions(collection))
+              .Add("idIndex", index::DescribeIdIndex(collection))
+              .Finish()};
 }
 
 }  // namespace
@@ -132,6 +133,8 @@ std::vector<Notice> OutcomeOf(const catalog::Change& change, const catalog::Cata
 bson::Document CollectionOptions(const Collection& collection) {
   bson::Builder options;
   if (collection.keeps_images) options.AddAll(ImagesOption(true));
+  if (collection.collator != nullptr)
+    options.Add("collation", collation::SpecOf(collection.collator));
   return options.AddAll(collection.validation).Finish();
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/coding.h"
 #include "base/metrics.h"
+#include "base/set_version.h"
 #include "runtime/event_loop.h"
 #include "write/statement_record.h"
 
@@ -221,13 +222,13 @@ bool Execution::Finished() const {
          (request_.ordered && !results.empty() && results.back().error);
 }
 
-std::unique_ptr<Action> Execution::Parse(size_t number) {
+std::unique_ptr<Action> Execution::Parse(size_t number, const Rules* rules) {
   const Statement& statement = request_.statements[number];
   operation_.Tick(TicksToParse(statement));
   if (statement.multi && request_.retry) {
     Fail(Code::kInvalidOptions, "a write to many documents cannot be retryable");
   }
-  if (!variables_) variables_ = expr::Variables::FromLet(request_.let, request_.now_millis);
+  SetVariables(variables_, request_, statement, rules ? rules->collection().collator : nullptr);
   return std::make_unique<Action>(request_.verb, statement, *variables_);
 }
 
@@ -298,7 +299,7 @@ void Execution::Step() {
     std::optional<StatementResult> result;
     const auto evaluate = [&] {
       if (!rules) draft.basis().snapshot->catalog().RefuseView(request_.ns);
-      action = Parse(number);
+      action = Parse(number, rules.get());
       action->CheckBlocks(rules.get(), draft.basis().snapshot->catalog(), request_.ns);
       if (action->statement().multi) AwaitTurn(draft, action->statement());
       if (action->Creates() && !draft.basis().rules) throw MissingCollection{};
@@ -494,6 +495,11 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
     throw Wait{outcome_.position, "the set is overloaded"};
   }
   if (!fits) error = RefusalOfJob();
+  // An older leader would resume it without its collation.
+  if (!fits && !error && planned.action->collator() && draft.basis().set_version < kSetVersion7) {
+    error.emplace(Code::kIllegalOperation,
+                  "a job with a collation needs every member to run release 0.6.0 or later");
+  }
   if (error) {
     selection.reset();
     // The scan may have been long, and the error stands whatever has been logged since.

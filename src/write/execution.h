@@ -60,7 +60,7 @@ class Execution final : public Resumable {
   void JoinGroup();
   static void SubmitGroup();
   static void ConfirmTogether(std::vector<std::shared_ptr<Execution>> members);
-  std::unique_ptr<Action> Parse(size_t number);
+  std::unique_ptr<Action> Parse(size_t number, const Rules* rules);
   bool Fills(size_t bytes, size_t statements) const;
   void CheckRoomInReply(const std::vector<StatementResult>& results) const;
   void Keep(std::vector<StatementResult> results);

@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "bson/builder.h"
 #include "bson/key.h"
+#include "collation/spec.h"
 #include "index/spec.h"
 #include "runtime/task.h"
 #include "write/blocks.h"
@@ -34,12 +35,14 @@ store::KeyRange DatesBefore(int64_t cutoff_ms, bool descending) {
   return {key(cutoff_ms - 1), store::PrefixEnd(key(INT64_MIN))};
 }
 
+// A statement's guard, which names the very _id, and its filter, which has the index's collation.
 bson::Document FilterFor(bson::Value id, const catalog::IndexSpec& spec, int64_t cutoff_ms) {
   bson::Builder filter;
-  filter.Open("_id").Add("$eq", id).Close().OpenArray("$and").PushOpen();
+  filter.Open("guard").Open("_id").Add("$eq", id).Close().Close();
+  filter.Open("filter").OpenArray("$and").PushOpen();
   filter.Open(spec.key.view().front().name).Add("$lt", bson::Date{cutoff_ms}).Close().Close();
   if (spec.partial_filter) filter.Push(spec.partial_filter->view());
-  return filter.Close().Finish();
+  return filter.Close().Close().Finish();
 }
 
 class Expiry {
@@ -76,7 +79,7 @@ class Expiry {
         try {
           if (!held) held = HeldCollectionIds(*store_.Current());
           if (std::ranges::binary_search(*held, definition->id)) continue;
-          Delete(definition,
+          Delete(definition, index.spec,
                  Choose(*definition, index, behind == backlog.end() ? "" : behind->second));
         } catch (const Error& error) {
           resume_at_.erase(index.id);
@@ -121,7 +124,7 @@ class Expiry {
   }
 
   void Delete(const std::shared_ptr<const catalog::Collection>& definition,
-              const std::vector<bson::Document>& filters) {
+              const catalog::IndexSpec& spec, const std::vector<bson::Document>& filters) {
     if (filters.empty()) return;
     const runtime::Task::Suspension writes;
     Request request{.ns = definition->ns,
@@ -129,7 +132,11 @@ class Expiry {
                     .ordered = false,
                     .longest_wait = kLongestHold,
                     .only_under = definition};
-    for (const bson::Document& filter : filters) request.statements.push_back({.filter = filter});
+    for (const bson::Document& filter : filters) {
+      request.statements.push_back({.filter = filter["filter"].AsView(),
+                                    .collation = collation::SpecOf(spec.collator),
+                                    .guard = filter["guard"].AsView()});
+    }
     Operation operation;
     const auto done = std::make_shared<std::promise<Outcome>>();
     writer_.Write(std::move(request), operation,

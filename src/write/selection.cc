@@ -53,8 +53,8 @@ Selection::Selection(const Action& action, const Basis& basis, Services& service
   if (sorted_) {
     const bson::View sort = action.statement().sort;
     if (sort.front().name != "$natural" || sort.Count() != 1) {
-      plan_sort_.emplace(sort);
-      feed_sort_.emplace(sort);
+      plan_sort_.emplace(sort, action.collator());
+      feed_sort_.emplace(sort, action.collator());
     }
     plan_limit_ = kFirstSortLimit;
   }
@@ -80,7 +80,8 @@ void Selection::OpenPlan() {
                        .limit = plan_limit_,
                        .sort_options = {.spill_directory = services_.options.spill_directory},
                        .any_order = true,
-                       .strict_hint = true});
+                       .strict_hint = true,
+                       .collator = action_.collator()});
   plan_returned_ = 0;
 }
 

@@ -6,6 +6,7 @@
 #include "base/joined.h"
 #include "base/set_version.h"
 #include "bson/builder.h"
+#include "collation/spec.h"
 
 namespace underway::write {
 namespace {
@@ -64,7 +65,11 @@ auto PartsOf(const Statement& s) {
 uint64_t Add(uint64_t sum, const Statement& statement) {
   sum += 2 * static_cast<uint64_t>(statement.image) + (statement.upsert ? 1 : 0);
   for (const std::string_view part : PartsOf(statement)) sum = Checksum(part, sum);
-  return sum;
+  // Earlier releases took only the simple collation, and left it out.
+  const bson::View collation = statement.collation;
+  return collation.empty() || collation.bytes() == collation::SpecOf(nullptr).bytes()
+             ? sum
+             : Checksum(collation.bytes(), sum);
 }
 
 // Of the request's digest, and of those of up to `count` statements that it leaves out.

@@ -25,7 +25,7 @@ constexpr size_t kMaxDefinitionBytes = replica::kMaxPayloadBytes - (1 << 20);
 
 // The filter is not run on a document that has been changed, on which it might fail. An expression
 // compares _ids of different types, and leaves the planner the filter's own indexes.
-bson::Document Within(const effect::IdRange& range, bson::View filter) {
+bson::Document Within(const effect::IdRange& range) {
   bson::Builder out;
   const auto bound = [&](std::string_view comparison, bson::View id) {
     out.PushOpen().OpenArray(comparison).Push("$_id");
@@ -37,7 +37,7 @@ bson::Document Within(const effect::IdRange& range, bson::View filter) {
     bound("$lte", range.last);
     out.Close().Close();
   }
-  return out.AddAll(filter).Finish();
+  return out.Finish();
 }
 
 std::unique_ptr<query::Plan> OpenById(std::shared_ptr<const store::Snapshot> snapshot,
@@ -249,10 +249,11 @@ void StatementJob::LogResume() {
 }
 
 void StatementJob::Plan() {
-  const auto variables = expr::Variables::FromLet(definition_.let, definition_.now_millis);
+  const auto variables =
+      expr::Variables::FromLet(definition_.let, definition_.now_millis, definition_.collator);
   action_.emplace(definition_.verb, statement_, variables);
-  unvisited_spec_ = Within(progress_.range, statement_.filter);
-  unvisited_ = filter::Filter::Parse(unvisited_spec_, variables);
+  unvisited_spec_ = Within(progress_.range);
+  unvisited_ = filter::Filter::ParseGuarded(unvisited_spec_, statement_.filter, variables);
   const std::shared_ptr<const store::Snapshot> snapshot = services_.store.Current();
   const std::string_view ns = Find(*snapshot, progress_.collection).ns;
   query::Query query{.filter = &unvisited_,

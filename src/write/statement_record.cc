@@ -6,6 +6,7 @@
 
 #include "base/coding.h"
 #include "bson/record.h"
+#include "collation/spec.h"
 #include "write/sessions.h"
 
 namespace underway::write {
@@ -19,6 +20,7 @@ void Fields(StatementDefinition& d, auto&& field) {
   field("let", d.let);
   field("now", d.now_millis);
   field("bypassesValidator", d.bypasses_validator);
+  collation::RecordField(d.collator, field);
 }
 
 void Fields(StatementProgress& p, auto&& field) {
@@ -114,7 +116,8 @@ StatementDefinition::StatementDefinition(Verb verb, const Statement& statement, 
       array_filters(statement.array_filters),
       hint(bson::Builder().Add("hint", statement.hint).Finish()),
       now_millis(variables.NowMillis()),
-      bypasses_validator(statement.bypasses_validator) {
+      bypasses_validator(statement.bypasses_validator),
+      collator(variables.collator()) {
   bson::Builder values;
   for (const bson::Element& variable : let) {
     const bson::Value value = variables.Find(variable.name).value_or(bson::Value());
@@ -144,7 +147,7 @@ uint64_t StatementDigest(const Statement& statement, bson::View let) {
                                       statement.array_filters.bytes(), let.bytes()}) {
     digest = Checksum(part, digest);
   }
-  return digest;
+  return statement.collation.empty() ? digest : Checksum(statement.collation.bytes(), digest);
 }
 
 void StageStart(Draft& draft, const StatementDefinition& definition, StatementProgress& progress,

@@ -39,6 +39,7 @@ struct StatementDefinition {
   bson::Document let;   // Evaluated, since it may hold $rand.
   int64_t now_millis = 0;
   bool bypasses_validator = false;
+  const collation::Collator* collator = nullptr;
 };
 
 struct StatementProgress {

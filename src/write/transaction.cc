@@ -131,6 +131,13 @@ const store::CollectionView* Transaction::Find(std::string_view ns, bool create)
   return branch_->view()->Find(ns);
 }
 
+const collation::Collator* Transaction::DefaultCollator(std::string_view ns) {
+  if (const auto* collection = branch().view()->Find(ns)) return collection->definition().collator;
+  const std::shared_ptr<const store::Snapshot> current = services_.store.Current();
+  const catalog::Collection* newer = current->catalog().Find(ns);
+  return newer != nullptr ? newer->collator : nullptr;
+}
+
 StatementResult Transaction::Run(std::string_view ns, const Action& action, Operation& operation,
                                  Lock lock) {
   if (branch_bytes_ > size_.written_bytes + kMaxReplacedBytes) {
@@ -201,7 +208,8 @@ Transaction::Effects Transaction::Evaluate(std::string_view ns, const Action& ac
                                    .hint = statement.hint,
                                    .limit = statement.multi ? 0 : 1,
                                    .any_order = true,
-                                   .strict_hint = true});
+                                   .strict_hint = true,
+                                   .collator = action.collator()});
     while (const auto document = plan->Next(operation)) consider(document);
   } else if (action.id_key()) {
     consider(Fetch(view->Find(ns), *action.id_key(), record));

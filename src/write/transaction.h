@@ -41,6 +41,7 @@ class Transaction {
 
   Position position() const { return snapshot_->position(); }
 
+  const collation::Collator* DefaultCollator(std::string_view ns);
   // Throws the statement's error, or kWriteConflict if another has changed one of its documents.
   // Whatever it throws, the statement has changed nothing.
   StatementResult Run(std::string_view ns, const Action& action, Operation& operation, Lock lock);

@@ -305,9 +305,7 @@ void Transactions::RunStatements(const TaskPtr& task) {
     result.error = StatementErrorOf([&] {
       if (task->refusal) throw Error(*task->refusal);
       task->operation().Tick(TicksToParse(statement));
-      if (!task->variables) {
-        task->variables = expr::Variables::FromLet(request.let, request.now_millis);
-      }
+      SetVariables(task->variables, request, statement, transaction.DefaultCollator(request.ns));
       result =
           transaction.Run(request.ns, Action(request.verb, statement, *task->variables),
                           task->operation(), [&](const std::string& slot) { Lock(task, slot); });

@@ -15,14 +15,15 @@ constexpr std::chrono::milliseconds kWarningInterval{100};
 
 }  // namespace
 
-Validator::Validator(const catalog::Collection& collection) : ns_(collection.ns) {
+Validator::Validator(const catalog::Collection& collection)
+    : ns_(collection.ns), collator_(collection.collator) {
   const bson::View options = collection.validation;
   const auto spec = bson::Optional(options, "validator", bson::ToDocument);
   const auto level = bson::Optional(options, "validationLevel", bson::ToString);
   if (!spec || level == "off") return;
   Operation unlimited;  // It outlives the request that happens to need it first.
   const Operation::Scope scope(unlimited);
-  filter_ = filter::Filter::Parse(*spec);
+  filter_ = filter::Filter::Parse(*spec, Now());
   spares_invalid_ = level == "moderate";
   only_warns_ = bson::Optional(options, "validationAction", bson::ToString) == "warn";
   reads_clock_ = spec->bytes().find("$$NOW") != std::string_view::npos;
@@ -30,7 +31,7 @@ Validator::Validator(const catalog::Collection& collection) : ns_(collection.ns)
 
 bool Validator::Accepts(bson::View document) const try {
   // Parsing fixes the time.
-  return reads_clock_ ? filter::Filter::Parse(filter_.spec()).Matches(document)
+  return reads_clock_ ? filter::Filter::Parse(filter_.spec(), Now()).Matches(document)
                       : filter_.Matches(document);
 } catch (const filter::Undecided&) {
   return false;
@@ -42,7 +43,7 @@ void Validator::Check(std::optional<bson::View> old, bson::View document) const 
   if (only_warns_) return Warn(document);
   bson::Builder details;
   details.Open("errInfo").Add("failingDocumentId", document["_id"]);
-  details.Add("details", filter::ExplainMismatch(filter_.spec(), document)).Close();
+  details.Add("details", filter::ExplainMismatch(filter_.spec(), document, Now())).Close();
   throw Error(Code::kDocumentValidationFailure, "Document failed validation",
               details.FinishBytes());
 }

@@ -18,10 +18,12 @@ class Validator {
   void Check(std::optional<bson::View> old, bson::View document) const;
 
  private:
+  expr::Variables Now() const { return expr::Variables().Collated(collator_); }
   bool Accepts(bson::View document) const;
   void Warn(bson::View document) const;
 
   std::string_view ns_;
+  const collation::Collator* collator_;
   filter::Filter filter_;
   bool spares_invalid_ = false;  // The level `moderate`.
   bool only_warns_ = false;

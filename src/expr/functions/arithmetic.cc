@@ -237,7 +237,7 @@ template <int kSign>
 Value Extreme(const Call& call) {
   Value best;
   ForEachInput(call, [&](Value value) {
-    if (!value.IsNullish() && (best.missing() || bson::Compare(value, best) == kSign)) best = value;
+    if (!value.IsNullish() && (best.missing() || call.Compare(value, best) == kSign)) best = value;
   });
   return OrNull(best);
 }

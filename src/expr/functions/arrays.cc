@@ -46,11 +46,11 @@ Value ConcatArrays(const Call& call) {
   return result.FinishArray();
 }
 
-std::optional<size_t> Search(View array, Value wanted, size_t begin, size_t end) {
+std::optional<size_t> Search(const Call& call, View array, Value wanted, size_t begin, size_t end) {
   size_t index = 0;
   for (const Element& element : array) {
     if (index >= end) break;
-    if (index >= begin && bson::Compare(element.value, wanted) == 0) return index;
+    if (index >= begin && call.Compare(element.value, wanted) == 0) return index;
     ++index;
   }
   return std::nullopt;
@@ -58,7 +58,7 @@ std::optional<size_t> Search(View array, Value wanted, size_t begin, size_t end)
 
 Value In(const Call& call) {
   const Value wanted = call[0];
-  return Bool(Search(call.ToArray(call[1], 40081), wanted, 0, kAnyNumber).has_value());
+  return Bool(Search(call, call.ToArray(call[1], 40081), wanted, 0, kAnyNumber).has_value());
 }
 
 Value IndexOfArray(const Call& call) {
@@ -67,7 +67,7 @@ Value IndexOfArray(const Call& call) {
   const View elements = call.ToArray(array, 40090);
   const size_t begin = call.has(2) ? call.ToIndex(call[2], 40096, 40097) : 0;
   const size_t end = call.has(3) ? call.ToIndex(call[3], 40096, 40097) : kAnyNumber;
-  const std::optional<size_t> index = Search(elements, call[1], begin, end);
+  const std::optional<size_t> index = Search(call, elements, call[1], begin, end);
   return index ? call.MakeCount(*index) : call.Make(-1);
 }
 
@@ -128,7 +128,7 @@ Value SortArray(const Call& call) {
   const Value array = call[0];
   if (array.IsNullish()) return Value::Null();
   std::vector<Value> elements = ElementsOf(call.ToArray(array, 2942504));
-  order->Sort(elements);
+  order->Sort(elements, call.collator());
   return MakeArray(call, elements);
 }
 

@@ -13,7 +13,7 @@ using bson::Value;
 
 int Order(const Call& call) {
   const Value left = call[0];
-  return bson::Compare(left, call[1]);
+  return call.Compare(left, call[1]);
 }
 
 template <class Relation>

@@ -33,7 +33,7 @@ class Set {
 
   size_t size() const { return members_.size(); }
   bool Includes(const Set& part) const {
-    return std::ranges::includes(members_, part.members_, bson::ValueLess());
+    return std::ranges::includes(members_, part.members_, members_.key_comp());
   }
 
   // Ends the set.
@@ -47,7 +47,7 @@ class Set {
  private:
   const Call& call_;
   Arena::Reservation reservation_;
-  std::set<Value, bson::ValueLess> members_;
+  std::set<Value, collation::Less> members_{collation::Less{call_.collator()}};
 };
 
 Value Union(const Call& call) {

@@ -85,7 +85,7 @@ Value Extremes(const Call& call) {
   std::erase_if(values, [](Value value) { return value.IsNullish(); });
   std::ranges::stable_sort(values, [&](Value a, Value b) {
     call.arena().Work(1);
-    return bson::Compare(a, b) == kSign;
+    return call.Compare(a, b) == kSign;
   });
   Writer out(call.arena());
   for (size_t i = 0; i < std::min(wanted, values.size()); ++i) out.Push(values[i]);

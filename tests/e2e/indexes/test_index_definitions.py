@@ -38,8 +38,8 @@ def test_an_old_dump_restores_with_its_unique_index(db):
     assert create(db, index) == 197
     assert create(db, index, ignoreUnknownIndexOptions=True) is None
     assert db.c.index_information()["a_1"] == {"v": 2, "key": [("a", 1)], "unique": True}
-    collated = {"key": {"b": 1}, "collation": {"locale": "fr"}}
-    assert create(db, collated, ignoreUnknownIndexOptions=True) == 67
+    clustered = {"key": {"b": 1}, "clustered": True}
+    assert create(db, clustered, ignoreUnknownIndexOptions=True) == 67
 
 
 def test_a_partial_filter_is_the_same_in_any_order_and_spelling(db):

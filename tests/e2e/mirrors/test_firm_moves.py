@@ -177,3 +177,15 @@ def test_a_write_that_is_retried_across_the_move_runs_once(make_set, make_mirror
     mirror.finish()
     assert increment(new, 10)["n"] == 1
     assert increment(new, 11)["n"] == 2
+
+
+def test_a_firm_is_named_exactly_whatever_the_default_collation(make_set, make_mirror):
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    c = source.client.shop.create_collection("c", collation={"locale": "en", "strength": 2})
+    c.insert_many([{"_id": "a", "firm": "acme"}, {"_id": "B", "firm": "acme"}, {"firm": "ACME"}])
+    where = ("--where", '{"firm": "acme"}')
+    mirror = make_mirror(source, target, *where)
+    mirror.start().following().finish()
+    assert documents(target.client.shop.c) == documents(c, {"_id": {"$type": "string"}})
+    mirror.command("remove", *where)
+    assert [each["firm"] for each in c.find()] == ["ACME"]

@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import random
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,7 +11,7 @@ import pytest
 from bson import Binary, Code, Decimal128, Int64, MaxKey, MinKey, ObjectId, Timestamp
 from harness import TIMEOUT, underway, wait_until
 from locked_set import ROOT, key_flags, make_locked_set, root_uri
-from mirror_tools import BLOCKED, assert_equal, contents, traffic
+from mirror_tools import BLOCKED, assert_equal, contents, documents, traffic
 from mongodb import MongoSet
 from refusals import refused
 
@@ -113,7 +114,7 @@ def test_everything_is_copied_byte_for_byte_and_has_one_writer(source, target, m
 def test_check_lists_every_obstacle_at_once_and_run_copies_nothing(make_set, target, make_mirror):
     source = make_set(1, kind=MongoSet)
     db = source.client.shop
-    db.create_collection("log", capped=True, size=4096, collation={"locale": "fr"})
+    db.create_collection("log", capped=True, size=4096)
     db.create_collection("series", timeseries={"timeField": "at"})
     db.command("create", "redacted", viewOn="c", pipeline=[{"$redact": "$$KEEP"}])
     db.c.create_index([("memo", "text")])
@@ -130,7 +131,7 @@ def test_check_lists_every_obstacle_at_once_and_run_copies_nothing(make_set, tar
     assert result.returncode == 1
     assert all(each["remedy"] for each in obstacles)
     text = "\n".join(each["problem"] for each in obstacles)
-    for name in ("capped", "collation", "time series", "$redact", "memo_text", "firm_hashed"):
+    for name in ("capped", "time series", "$redact", "memo_text", "firm_hashed"):
         assert name in text
     assert "shop.taken" in text and "hostManager" in text and "fine" not in text
     assert mirror.start().exit_code() == 1
@@ -498,3 +499,31 @@ def test_bad_requests_get_a_clear_error(make_set, target, make_mirror):
     same = underway("mirror", "run", "--from", target.uri, "--to", target.uri, check=False)
     assert "the same set" in same.stderr
     assert target.client.list_database_names() == []
+
+
+def test_collations_are_carried_there_and_back(source, target, make_mirror):
+    caseless = {"locale": "en", "strength": 2}
+    db = source.client.shop
+    db.create_collection("names", collation=caseless).create_index("inherits")
+    db.names.create_index("exact", collation={"locale": "simple"})
+    db.names.insert_many({"_id": f"{'aB'[n % 2]}{n}"} for n in range(2500))
+    db.names.insert_many({"_id": each} for each in ODD_IDS)
+    db.users.create_index("email", unique=True, collation=caseless)
+    db.create_collection("french", viewOn="users", collation={"locale": "fr"})
+
+    def respell(names, chance):
+        name = f"{chance.choice('aA')}{chance.randrange(10)}"
+        names.delete_one({"_id": name})
+        names.insert_one({"_id": name})
+
+    for old, new in ((source, target), (target, source)):
+        mirror = make_mirror(old, new).start().following()
+        shop = old.client.shop
+        shop.create_collection(f"from_{old.name}", collation=caseless).create_index("k")
+        chance = random.Random(old.name)
+        for _ in range(100):
+            respell(shop.names, chance)
+        names = documents(shop.names)
+        mirror.wait_until(lambda new=new, names=names: documents(new.client.shop.names) == names)
+        mirror.finish()
+        assert_equal(mirror)

@@ -105,6 +105,9 @@ def contents(db):
         if entry["type"] == "collection":
             found[name]["indexes"] = {each["name"]: dict(each) for each in db[name].list_indexes()}
             found[name]["documents"] = documents(db[name])
+        # Only MongoDB lists the version of its ICU.
+        for definition in (found[name]["options"], *found[name].get("indexes", {}).values()):
+            definition.get("collation", {}).pop("version", None)
     return found
 
 

@@ -94,7 +94,7 @@ def test_a_mixed_bulk_write_that_meets_overload_runs_again_whole(lone):
 
 @pytest.mark.parametrize(
     "command",
-    [{"find": "c", "collation": {"locale": "fr"}}, {"nonsense": 1}, insert("c")],
+    [{"find": "c", "tailable": True}, {"nonsense": 1}, insert("c")],
 )
 def test_a_command_that_does_not_parse_aborts_it(lone, command):
     transaction = RawTransaction()

@@ -33,7 +33,7 @@ TEST(SpecTest, SaysWhatItRefuses) {
       {R"({"key": {"a": 1}, "expireAfterSeconds": -1})", "from 0"},
       {R"({"key": {"a": 1}, "expireAfterSeconds": null})", "from 0"},
       {R"({"key": {"a": 1}, "expireAfterSeconds": {"$numberDouble": "NaN"}})", "from 0"},
-      {R"({"key": {"a": 1}, "collation": {"locale": "fr"}})", "collation"},
+      {R"({"key": {"a": 1}, "clustered": true})", "clustered"},
       {R"({"key": {"a": 1}, "uniqe": true})", "uniqe"},
       {R"({"key": {"a": 0}})", "direction"},
       {R"({"key": {"a..b": 1}})", "empty"},

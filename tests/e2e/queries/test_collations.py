@@ -1,0 +1,156 @@
+"""Collations of requests, indexes, collections and views."""
+
+import datetime
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from compare_collations import differences
+from harness import wait_until
+from mongodb import MongoSet
+from pymongo.errors import DuplicateKeyError
+from refusals import refused
+from statement_tools import AS_JOB, SMALL_ATOMIC
+
+CASELESS = {"locale": "en", "strength": 2}
+SIMPLE = {"locale": "simple"}
+
+
+def ids(cursor):
+    return [each["_id"] for each in cursor]
+
+
+def plan(cursor):
+    return str(cursor.explain()["queryPlanner"]["winningPlan"])
+
+
+def test_random_requests_answer_as_on_mongodb(make_set):
+    ours, theirs = make_set(1).client.db, make_set(1, kind=MongoSet).client.db
+    for seed in range(8):
+        assert list(differences(ours, theirs, seed, requests=100)) == []
+
+
+def test_a_caseless_unique_index_holds_one_spelling(db):
+    db.users.insert_many([{"_id": 1, "email": "Ann@x.org"}, {"_id": 2, "email": "ann@x.org"}])
+    with refused(11000, "Ann@x.org"):
+        db.users.create_index("email", unique=True, collation=CASELESS)
+    db.users.update_one({"_id": 2}, {"$set": {"email": "änn@x.org"}})
+    db.users.create_index("email", unique=True, collation=CASELESS | {"version": "57.1"})
+    with refused(11000) as refusal:
+        db.users.insert_one({"email": "ANN@x.org"})
+    assert refusal.value.details["keyValue"] == {"email": "ANN@x.org"}
+    with db.client.start_session() as session, refused(11000), session.start_transaction():
+        db.users.insert_one({"email": "bob@x.org"}, session=session)
+        db.users.insert_one({"email": "BOB@x.org"}, session=session)
+
+    def sign_up(email):
+        try:
+            return bool(db.users.insert_one({"email": email}))
+        except DuplicateKeyError:
+            return False
+
+    with ThreadPoolExecutor(4) as pool:
+        emails = [f"{name}{n}" for n in range(20) for name in ("cy", "Cy", "cY", "CY")]
+        assert sum(pool.map(sign_up, emails)) == 20
+
+
+def test_an_index_serves_strings_only_under_its_own_collation(db):
+    db.c.insert_many({"_id": n, "k": k} for n, k in enumerate(["b", "A", "B", "a", 7]))
+    db.c.create_index("k", collation=CASELESS)
+    for _ in range(2):  # The second time, the shapes have been planned.
+        assert ids(db.c.find({"k": 7})) == [4]
+        assert ids(db.c.find({"k": "a"})) == [3]
+        assert ids(db.c.find({"k": "a"}, collation=CASELESS)) == [1, 3]
+    assert "COLLSCAN" in plan(db.c.find({"k": "a"}))
+    assert "IXSCAN" in plan(db.c.find({"k": 7}))
+    assert "SORT" in plan(db.c.find().sort("k"))
+    only_key = db.c.find({"k": {"$gte": "a"}}, {"_id": 0, "k": 1}, collation=CASELESS).sort("k")
+    assert "FETCH" in plan(only_key) and "SORT" not in plan(only_key)
+    assert [each["k"] for each in only_key] == ["A", "a", "b", "B"]
+    with refused(86):
+        db.c.create_index("k")
+    db.c.create_index("k", name="exact")
+    assert "exact" in plan(db.c.find({"k": "a"}))
+
+
+@pytest.mark.parametrize("options", [{}, {"storageFormat": 2, "clusterBy": "k"}])
+def test_a_default_collation_decides_which_ids_are_equal(db, options):
+    valid = {"k": {"$in": ["x", None]}}
+    c = db.create_collection("c", collation=CASELESS, validator=valid, **options)
+    c.insert_many([{"_id": "B", "k": "X"}, {"_id": "a"}, {"_id": {"n": "c"}}, {"_id": 1}])
+    for taken in ("b", {"n": "C"}):
+        with refused(11000, "_id_"):
+            c.insert_one({"_id": taken})
+    with refused(66):
+        c.replace_one({"_id": "A"}, {"_id": "A"})
+    assert c.update_one({"_id": "A"}, {"$set": {"k": "x"}}, upsert=True).modified_count == 1
+    assert c.find_one({"_id": "A"}, collation=SIMPLE) is None
+    assert "IXSCAN" in plan(c.find({"_id": "A"})) and "SORT" not in plan(c.find().sort("_id"))
+    c.create_index("k")
+    c.create_index("k", name="exact", collation=SIMPLE)
+    c.aggregate([{"$out": "c"}])
+    assert ids(c.find().sort("_id")) == [1, "a", "B", {"n": "c"}]
+    default = c.options()["collation"]
+    listed = [(each["name"], each.get("collation")) for each in c.list_indexes()]
+    assert listed == [("_id_", default), ("k_1", default), ("exact", None)]
+    c.drop_indexes()
+    assert db.command("collStats", "c")["nindexes"] == 1
+    with refused(11000):
+        c.insert_one({"_id": "b"})
+    assert db.command("validate", "c")["valid"]
+
+
+def test_a_view_has_only_its_own_collation(db):
+    db.create_collection("c", collation=CASELESS).insert_one({"_id": "a"})
+    db.create_collection("exact", viewOn="c")
+    db.create_collection("loose", viewOn="c", collation=CASELESS)
+    db.command("collMod", "loose", viewOn="c", pipeline=[{"$match": {"_id": "A"}}])
+    assert (ids(db.exact.find({"_id": "A"})), ids(db.loose.find({"_id": "A"}))) == ([], ["a"])
+    with refused(167):
+        db.loose.find_one(collation=SIMPLE)
+    with refused(167):
+        db.c.aggregate([{"$unionWith": "exact"}])
+    with refused(167):
+        db.create_collection("mixed", viewOn="loose")
+
+
+def test_merge_matches_by_the_collation_of_the_unique_index(db):
+    db.c.insert_many([{"k": "A", "n": 1}, {"k": "b", "n": 2}, {"k": "B", "n": 3}])
+    db.t.create_index("k", unique=True, collation=CASELESS)
+    db.t.insert_one({"k": "a"})
+    pipeline = [{"$unset": "_id"}, {"$merge": {"into": "t", "on": "k"}}]
+    with refused(51183):
+        db.c.aggregate(pipeline)
+    db.c.aggregate(pipeline, collation=CASELESS)
+    assert db.t.distinct("n") == [1, 3]
+
+
+def test_a_change_stream_filters_by_its_collation(db):
+    db.create_collection("c")
+    # PyMongo's watch() does not send its collation.
+    pipeline = [{"$changeStream": {}}, {"$match": {"fullDocument.k": "a"}}]
+    with db.c.aggregate(pipeline, collation=CASELESS) as stream:
+        db.c.insert_many({"k": k} for k in "bAaa")
+        assert [stream.next()["fullDocument"]["k"] for _ in range(2)] == ["A", "a"]
+
+
+def test_a_partial_ttl_index_deletes_by_its_own_collation(db):
+    old = datetime.datetime(2000, 1, 1)
+    db.c.insert_many({"_id": k, "k": k, "at": old} for k in ("done", "DONE", "open"))
+    partial = {"partialFilterExpression": {"k": "done"}, "collation": CASELESS}
+    db.c.create_index("at", expireAfterSeconds=0, **partial)
+    wait_until(lambda: ids(db.c.find()) == ["open"])
+
+
+def test_a_large_statement_keeps_its_collation_when_it_resumes(make_set):
+    members = make_set(1, flags=SMALL_ATOMIC)
+    c, member = members.client.db.c, members.members[0]
+    c.insert_many({"_id": f"{k}{n}", "k": k, "x": "x" * 999} for k in "aAbB" for n in range(1500))
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(
+            c.update_many, {"k": {"$lte": "b"}}, {"$inc": {"n": 1}}, collation=CASELESS, **AS_JOB
+        )
+        wait_until(lambda: c.find_one({"_id": "A0", "n": 1}), interval=0)
+        member.kill()
+    members.start()
+    wait_until(lambda: not member.jobs())
+    assert c.count_documents({"n": 1}) == 6000

@@ -1,0 +1,103 @@
+#include "collation/collator.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/error.h"
+#include "bson/builder.h"
+#include "bson/json.h"
+#include "collation/spec.h"
+
+namespace underway::collation {
+namespace {
+
+const Collator* Of(const std::string& json) { return Parse(bson::FromJson(json)); }
+
+int RefusalOf(const std::string& json) try {
+  Of(json);
+  return 0;
+} catch (const Error& error) {
+  return static_cast<int>(error.code());
+}
+
+// Letters that contract and expand, marks in any order, ignored characters and malformed bytes.
+std::string RandomText(std::mt19937& random, bool ascii) {
+  constexpr size_t kAscii = 16;
+  static const std::vector<std::string> pieces = {
+      "a",  "A",      "c",      "h",      "H",      "s",      "z",      "l",        "0",
+      "1",  "9",      " ",      "-",      "@",      "\1",     {'\0'},   "á",        "å",
+      "ß",  "\u0301", "\u0323", "\u0327", "\u00ad", "\u00b7", "\u0e40", "\u0e01",   "\u0e48",
+      "か", "カ",     "ー",     "\ufdfa", "\ufffe", "😀",     "\xff",   "\xe2\x82", "\u0902"};
+  std::string text;
+  for (size_t left = random() % 5; left > 0; --left) {
+    text += pieces[random() % (ascii ? kAscii : pieces.size())];
+  }
+  return text;
+}
+
+TEST(Collator, KeysOrderAsValuesCompare) {
+  std::mt19937 random(1);
+  for (const char* locale : {"en", "da", "cs", "hu", "th", "ja", "vi", "fr_CA", "en_US_POSIX"}) {
+    for (const char* options :
+         {R"("strength": 1)", R"("strength": 2)", R"("strength": 3)", R"("strength": 5)",
+          R"("strength": 1, "caseLevel": true)", R"("caseFirst": "upper")",
+          R"("strength": 2, "numericOrdering": true)", R"("strength": 2, "alternate": "shifted")",
+          R"("strength": 4, "alternate": "shifted")", R"("normalization": true)"}) {
+      const std::string spec = fmt::format(R"({{"locale": "{}", {}}})", locale, options);
+      const Collator* const collator = Of(spec);
+      for (int i = 0; i < 4000; ++i) {
+        const bool ascii = i % 2 == 0;
+        const std::string shared = RandomText(random, ascii);
+        const auto a = bson::OwnedValue::String(shared + RandomText(random, ascii));
+        const auto b = bson::OwnedValue::String(shared + RandomText(random, i % 4 == 0));
+        const int by_keys = Key(a, collator).compare(Key(b, collator));
+        ASSERT_EQ(collator->Compare(a, b), std::clamp(by_keys, -1, 1))
+            << spec << testing::PrintToString(a.value().AsString())
+            << testing::PrintToString(b.value().AsString());
+      }
+    }
+  }
+}
+
+TEST(Collator, ReachesNestedStringsButNotNames) {
+  const Collator* const collator = Of(R"({"locale": "en", "strength": 2})");
+  const bson::Document values = bson::FromJson(
+      R"({"a": {"k": [1, "x"]}, "same": {"k": [1.0, "X"]}, "name": {"K": [1, "x"]}, "more": {"k": [1, "X", 0]}})");
+  for (const auto& [name, order] : {std::pair{"same", 0}, {"name", 1}, {"more", -1}}) {
+    EXPECT_EQ(collator->Compare(values["a"], values[name]), order);
+    EXPECT_EQ(Key(values["a"], collator) <=> Key(values[name], collator), order <=> 0);
+  }
+}
+
+TEST(Collator, EverySpellingGivesOneObject) {
+  const Collator* const collator = Of(R"({"locale": "fr_CA"})");
+  EXPECT_EQ(Of(R"({"backwards": true, "strength": 3.0, "locale": "fr_CA", "version": "57.1"})"),
+            collator);
+  EXPECT_EQ(Load(collator->spec()), collator);
+  EXPECT_NE(Of(R"({"locale": "fr_CA", "backwards": false})"), collator);
+  EXPECT_EQ(Of(R"({"locale": "simple"})"), nullptr);
+}
+
+TEST(Collator, AcceptsWhatItLists) {
+  for (const char* spec :
+       {R"({"locale": "fr_CA", "strength": 1})", R"({"locale": "da", "strength": 2})"}) {
+    EXPECT_EQ(Parse(Of(spec)->spec()), Of(spec));
+  }
+}
+
+TEST(Collator, RefusesWhatIcuWouldGuessAt) {
+  for (const std::string locale :
+       {"", "root", "xx", "en-US", "de_DE", "de@collation=x", "../en", "en@colStrength=primary"}) {
+    EXPECT_EQ(RefusalOf(R"({"locale": ")" + locale + R"("})"), 2) << locale;
+  }
+  EXPECT_EQ(RefusalOf(R"({"strength": 2})"), 40414);
+  EXPECT_EQ(RefusalOf(R"({"locale": "en", "strenght": 2})"), 40415);
+  EXPECT_EQ(RefusalOf(R"({"locale": "en", "strength": 6})"), 51024);
+  EXPECT_EQ(RefusalOf(R"({"locale": "en", "caseLevel": 1})"), 14);
+  EXPECT_EQ(RefusalOf(R"({"locale": "en", "strength": 1, "backwards": true})"), 2);
+  EXPECT_EQ(RefusalOf(R"({"locale": "en", "strength": 2, "caseFirst": "upper"})"), 2);
+}
+
+}  // namespace
+}  // namespace underway::collation
