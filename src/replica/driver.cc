@@ -12,8 +12,8 @@ namespace underway::replica {
 namespace {
 
 constexpr uint64_t kGossipTicks = 4;
-constexpr int64_t kLeastEntriesToRest = 16;
-constexpr std::chrono::microseconds kRestPerEntry{4};
+constexpr int64_t kLeastWritesToRest = 16;
+constexpr std::chrono::microseconds kRestPerWrite{4};
 constexpr std::chrono::microseconds kLongestRest{750};
 // Longer than a round trip within a zone, where reads do better to share a round.
 constexpr std::chrono::milliseconds kLongestReadQueue{2};
@@ -178,8 +178,9 @@ Deadline Driver::KeepShortTimers() {
 // busy leader lets proposals and replies gather, for a small part of what those in flight will
 // cost.
 void Driver::Rest() const {
-  if (view_.in_flight < kLeastEntriesToRest) return;
-  std::this_thread::sleep_for(std::min(kLongestRest, view_.in_flight * kRestPerEntry));
+  const int64_t writes = view_.in_flight + joined_writes_;
+  if (writes < kLeastWritesToRest) return;
+  std::this_thread::sleep_for(std::min(kLongestRest, writes * kRestPerWrite));
 }
 
 void Driver::LookAtIndexes() {

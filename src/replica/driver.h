@@ -132,6 +132,7 @@ class Driver {
   std::atomic<bool> majority_lags_ = false;
   std::atomic<bool> stopping_ = false;
   alignas(64) std::atomic<int64_t> unapplied_bytes_ = 0;  // Proposed in proposing_term_.
+  std::atomic<int64_t> joined_writes_ = 0;
   std::thread thread_;
 };
 

@@ -71,6 +71,8 @@ std::optional<Position> Replica::Propose(Term term, std::string payload) {
   return position;
 }
 
+void Replica::CountJoinedWrites(int64_t change) { driver_->joined_writes_ += change; }
+
 bool Replica::Congested() const {
   return driver_->unapplied_bytes_ > kUnappliedLimitBytes || driver_->majority_lags_;
 }

@@ -63,6 +63,8 @@ class Replica {
   // Appends an entry: call order is log order. Empty if this member does not lead `term`, or is
   // handing it over; nothing was logged then. `payload` holds 1 to kMaxPayloadBytes bytes.
   std::optional<Position> Propose(Term term, std::string payload);
+  // Counts the writes in flight beyond one for each entry, by which the leader paces its rounds.
+  void CountJoinedWrites(int64_t change);
   // Whether too much is proposed and not yet applied, because apply or a majority lags. Propose
   // still works, so the caller must hold back or refuse new writes. One atomic load.
   bool Congested() const;

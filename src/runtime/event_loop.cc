@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/error.h"
+#include "base/knobs.h"
 
 namespace underway::runtime {
 namespace {
@@ -61,7 +62,9 @@ EventLoop* EventLoop::Current() { return current_loop; }
 
 void EventLoop::Turn(Deadline until) {
   if (!alarms_.empty()) until = std::min(until, alarms_.begin()->first.first);
-  Poll(queued_.empty() && bulk_.empty() ? until : Deadline());
+  if (!queued_.empty() || !bulk_.empty()) until = {};
+  Rest(std::min(until, std::exchange(rest_until_, {})));
+  Poll(until);
   RingAlarms();
   if (!bulk_.empty()) {
     queued_.push_back(std::move(bulk_.front()));
@@ -71,7 +74,13 @@ void EventLoop::Turn(Deadline until) {
 }
 
 void EventLoop::Wake() {
-  if (!woken_.exchange(true) && asleep_) eventfd_write(wake_fd_, 1);
+  if (woken_.exchange(true)) return;
+  if (asleep_) eventfd_write(wake_fd_, 1);
+  if (!resting_) return;
+  {
+    const std::lock_guard lock(mutex_);  // It has either seen the flag, or begun to wait.
+  }
+  rest_ended_.notify_one();
 }
 
 void EventLoop::WakeSoon() {
@@ -106,6 +115,14 @@ EventLoop::AlarmId EventLoop::SetAlarm(Deadline when, Task task) {
   return alarms_.emplace(AlarmId{when, ++alarms_set_}, std::move(task)).first->first;
 }
 
+void EventLoop::Rest(Deadline until) {
+  if (until == Deadline() || events_left_ || until <= Clock::now()) return;
+  std::unique_lock lock(mutex_);
+  resting_ = true;
+  rest_ended_.wait_until(lock, until, [this] { return woken_.load(); });
+  resting_ = false;
+}
+
 void EventLoop::Poll(Deadline until) {
   std::array<epoll_event, kEventsPerWait> events;
   const Deadline now = Clock::now();
@@ -118,6 +135,8 @@ void EventLoop::Poll(Deadline until) {
                         : epoll_wait(epoll_fd_, events.data(), kEventsPerWait, millis);
   CHECK(count >= 0 || errno == EINTR);
   asleep_ = false;
+  events_left_ = count == kEventsPerWait;
+  if (count > 0 && current_loop == this && Knob(3) != 0) rest_until_ = Clock::now() + Knob(3) * 1us;
   for (int i = 0; i < count; ++i) {
     auto* watcher = static_cast<Watcher*>(events[i].data.ptr);
     if (watcher != nullptr) watcher->OnEvents(events[i].events);

@@ -9,6 +9,7 @@
 #include <sys/epoll.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -57,6 +58,8 @@ class EventLoop {
   // The same, but another loop's thread first ends its present round of work, so that one wake-up
   // serves all of it and comes with no lock held. This loop must outlive that round.
   void WakeSoon();
+  // Sockets do not end the next turn's sleep before `when`, so that their events gather.
+  void RestUntil(Deadline when) { rest_until_ = when; }
 
   void Post(Task task);
   // Such tasks run one to a turn, so however many wait, they delay others little.
@@ -70,6 +73,7 @@ class EventLoop {
   void CancelAlarm(AlarmId id) { alarms_.erase(id); }
 
  private:
+  void Rest(Deadline until);
   void Poll(Deadline until);
   void RingAlarms();
   void RunPosted();
@@ -84,12 +88,16 @@ class EventLoop {
   std::vector<Task> running_;
   std::deque<Task> bulk_;  // One for each connection at most.
   std::vector<EventLoop*> to_wake_;
+  Deadline rest_until_;
+  bool events_left_ = false;  // The last wait may not have taken them all.
   std::thread thread_;
 
   alignas(64) std::atomic<bool> asleep_ = false;
+  std::atomic<bool> resting_ = false;
   std::atomic<bool> woken_ = false;
   std::atomic<bool> stopping_ = false;
   std::mutex mutex_;
+  std::condition_variable rest_ended_;
   std::vector<Task> posted_;  // A few for each request in flight at most.
 };
 

@@ -261,6 +261,10 @@ std::optional<std::string> Snapshot::SessionRecord(std::string_view key) const {
   return ReadCopy(Family::kSessions, records::kSessionBase, key);
 }
 
+void Snapshot::PrefetchSessionRecords(std::span<const std::string_view> keys) const {
+  database_->values().PrefetchValues(records::kSessionBase, keys);
+}
+
 Cursor Snapshot::ScanSessionRecords(const KeyRange& range) const {
   return {*this, Family::kSessions,   records::kSessionBase,
           range, Direction::kForward, Access::kCached};

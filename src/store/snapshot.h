@@ -165,6 +165,7 @@ class Snapshot {
   catalog::CollectionId LastUnboundedCopy() const;
 
   std::optional<std::string> SessionRecord(std::string_view key) const;
+  void PrefetchSessionRecords(std::span<const std::string_view> keys) const;
   Cursor ScanSessionRecords(const KeyRange& range = {}) const;
 
   // See Batch::SetPiece.

@@ -1,5 +1,6 @@
 #include "write/draft.h"
 
+#include <absl/container/fixed_array.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -31,11 +32,12 @@ Draft::Draft(Sequencer& sequencer, Term term, std::string_view ns, const Caller*
   collection_ = basis_.snapshot->Find(ns);
 }
 
-Draft::Draft(const Draft& lender, const Caller* caller)
+Draft::Draft(Draft& lender, const Caller* caller)
     : sequencer_(lender.sequencer_),
       basis_(lender.basis_),
       caller_(caller),
-      collection_(lender.collection_) {}
+      collection_(lender.collection_),
+ record_(lender.record_) {}
 
 void Draft::Renew() {
   CHECK(!borrows());
@@ -81,6 +83,16 @@ Verdict Draft::CatchUp() {
     if (holds) read.position = std::max(read.position, now.position());
   }
   return Verdict::kAccepted;
+}
+
+void Draft::Prefetch(std::span<const std::string> id_keys,
+                     std::span<const std::string> session_keys) const {
+  using Views = absl::FixedArray<std::string_view>;
+  for (const std::string& key : id_keys) sequencer_.Prefetch(DocumentSlot(basis_.collection(), key));
+  for (const std::string& key : session_keys) sequencer_.Prefetch(SessionSlot(key));
+  basis_.snapshot->PrefetchSessionRecords(Views(session_keys.begin(), session_keys.end()));
+  // In the other format, a document's key is not known until its _id has been looked up.
+  if (collection_->format().version == 1) collection_->Prefetch(Views(id_keys.begin(), id_keys.end()));
 }
 
 Latest Draft::Lookup(std::string slot) {
@@ -243,16 +255,21 @@ void Draft::SendAhead(PieceWriter& piece_writer) {
 
 // Borrows the edits.
 effect::Writes Draft::Describe() const {
-  effect::Writes writes{.collection = edits_.empty() ? 0 : collection_->definition().id};
-  if (LogsDetails()) writes.ns = basis_.ns;
+  effect::Writes writes;
   writes.writes.reserve(edits_.size());
+  DescribeIn(writes);
+  return writes;
+}
+
+void Draft::DescribeIn(effect::Writes& writes) const {
+  if (!edits_.empty()) writes.collection = collection_->definition().id;
+  if (LogsDetails()) writes.ns = basis_.ns;
   if (superseded_.empty()) {
     for (const Edit& edit : edits_) writes.writes.push_back(WriteOf(edit));
   } else {
     for (const Edit* edit : EditsInOrder()) writes.writes.push_back(WriteOf(*edit));
   }
   for (const auto& [key, value] : sessions_) writes.sessions.push_back({key, value});
-  return writes;
 }
 
 // One part for each run of writes to a collection.
@@ -339,11 +356,45 @@ Sequenced Draft::Submit(const Feed* feed) {
   return sequenced;
 }
 
-Sequencer::Part Draft::TakeSubmission() {
-  Sequencer::Part part{&basis_, Seal()};
-  part.submission.reads = reads_;
-  part.submission.caller = caller_;
-  return part;
+// A draft reads each slot that it writes, so those that read nothing in common are independent.
+Position Draft::SubmitBorrowers(std::span<Draft*> drafts) {
+  absl::flat_hash_map<std::string_view, const Draft*> readers;
+  if (drafts.size() > 1) {
+    readers.reserve(2 * drafts.size());
+    for (Draft*& draft : drafts) {
+      const auto is_first = [&](const Read& read) {
+        return readers.try_emplace(read.slot, draft).first->second == draft;
+      };
+      if (!std::ranges::all_of(draft->reads_, is_first)) draft = nullptr;
+    }
+  }
+  const auto encode = [&] {
+    effect::Writes writes;
+    writes.writes.reserve(drafts.size());
+    writes.sessions.reserve(drafts.size());
+    for (const Draft* draft : drafts) {
+      if (draft != nullptr) draft->DescribeIn(writes);
+    }
+    return effect::Encode({.body = std::move(writes)});
+  };
+  // Usually all pass, so the entry is made before the lock is taken.
+  Submission entry{.payload = encode(), .batch = std::make_shared<Batch>()};
+  entry.batch->items.reserve(2 * drafts.size());
+  const auto position = sequencer_.SubmitPassing(basis_, [&](Sequencer::Test passes) {
+    bool all = true;
+    for (Draft*& draft : drafts) {
+      if (draft == nullptr || passes(draft->reads_, draft->caller_)) continue;
+      draft = nullptr;
+      all = false;
+    }
+    if (!all) entry.payload = encode();
+    for (Draft* draft : drafts) {
+      if (draft != nullptr) draft->MoveInto(*entry.batch);
+    }
+    return entry.batch->items.empty() ? Submission{} : std::move(entry);
+  });
+  if (!position) std::ranges::fill(drafts, nullptr);
+  return position.value_or(Position(0));
 }
 
 }  // namespace underway::write

@@ -24,7 +24,7 @@ class Draft {
   // Throws as Sequencer::Open does. `caller` must outlive it.
   Draft(Sequencer& sequencer, Term term, std::string_view ns, const Caller* caller = nullptr);
   // On the basis of a draft that outlives it. It cannot Renew or Follow.
-  Draft(const Draft& lender, const Caller* caller);
+  Draft(Draft& lender, const Caller* caller);
   ~Draft() {
     if (!borrows()) sequencer_.Close(basis_);
   }
@@ -38,7 +38,9 @@ class Draft {
   size_t bytes() const { return bytes_; }
   size_t weight() const { return Weight(bytes_, edits_.size()); }
 
-  // Valid until the draft's next call.
+  // Makes the reads of these, which follow at once, wait for memory together.
+  void Prefetch(std::span<const std::string> id_keys, std::span<const std::string> session_keys) const;
+  // Valid until the next call of any draft on its basis.
   std::optional<bson::View> Get(std::string_view id_key);
   std::optional<std::string> GetSession(std::string_view key);
 
@@ -72,8 +74,10 @@ class Draft {
   // For work that was outrun before. Until the next Submit or Renew it keeps a feed of its own, so
   // it is judged by what it read, however much is logged meanwhile. Throws as Feed does.
   void Follow();
-  // For Sequencer::SubmitEach. The draft must outlive the result, and is of no further use.
-  Sequencer::Part TakeSubmission();
+  // Logs the changes of drafts that borrow its basis as one entry, and returns its position. Sets to
+  // null those that it leaves out: each that Submit would not accept, or that has read a slot which
+  // an earlier one has read. They are of no use afterwards.
+  Position SubmitBorrowers(std::span<Draft*> drafts);
 
  private:
   using Incoming = absl::flat_hash_map<std::string_view, std::optional<bson::View>>;
@@ -86,6 +90,7 @@ class Draft {
   bool LogsDetails() const { return basis_.set_version >= kSetVersion7; }
   std::vector<const Edit*> EditsInOrder() const;
   effect::Writes Describe() const;
+  void DescribeIn(effect::Writes& writes) const;
   static std::vector<effect::Writes> DescribeInOrder(const std::deque<Draft>& drafts);
   void MoveInto(Batch& batch);
   Submission Seal();
@@ -109,7 +114,8 @@ class Draft {
   std::unique_ptr<Feed> feed_;
 
   Latest latest_;  // With record_, what the last Get's view points into.
-  store::Record record_;
+  std::optional<store::Record> own_record_;
+  store::Record& record_ = own_record_.emplace();
 };
 
 }  // namespace underway::write

@@ -2,12 +2,11 @@
 
 #include <algorithm>
 #include <cstring>
-#include <ranges>
 
 #include "base/coding.h"
 #include "base/metrics.h"
 #include "base/set_version.h"
-#include "runtime/event_loop.h"
+#include "write/lane.h"
 #include "write/statement_record.h"
 
 namespace underway::write {
@@ -26,9 +25,6 @@ constexpr size_t kMaxWaitingSelections = 4;
 // With more, large writes are not rare, and are logged whole so that one thread does not limit
 // them.
 constexpr size_t kMaxWaitingLargeWrites = 64;
-
-// The short requests that this event loop has evaluated in its present round.
-thread_local std::vector<std::shared_ptr<Execution>> group;
 
 metrics::Counter conflicts("underway_write_conflicts_total", "Evaluations that had to be redone.");
 
@@ -69,27 +65,44 @@ void Execution::Start() {
   if (request_.refusal_once_listed) {
     if (auto refusal = request_.refusal_once_listed()) return Finish(std::move(refusal));
   }
-  Run();
+  Lane* const lane = Lane::For(request_);
+  lane != nullptr ? lane->Add(Share()) : Run();
 }
 
-void Execution::Run() try {
-  const bool ended = Attempt([this] {
-    while (!Finished()) {
-      StepWithPermit();
-      if (grouped_) return;
-      if (in_large_pool_ && !Finished()) throw TooLongForInline{};  // Others may be waiting for it.
-    }
-  });
-  if (!ended) return;
-  grouped_ ? JoinGroup() : Confirm();
-} catch (const NeedsLargePool&) {
-  MoveTo(services_.large_pool);
-} catch (const Selection::NeedsPermit&) {
-  // It waits with no selection, which others' changes would make grow meanwhile.
-  needs_permit_ = true;
-  MoveTo(services_.pool);
-} catch (const TooLarge& statement) {
-  RunAsJob(statement.collection);
+bool Execution::Advance(Draft* offered) {
+  bool staged = false;
+  try {
+    const bool ended = Attempt([&] {
+      staged = offered != nullptr && Step(offered);
+      while (!Finished()) {
+        StepWithPermit();
+        if (in_large_pool_ && !Finished()) throw TooLongForInline{};  // Others may wait for it.
+      }
+    });
+    if (ended && !staged) Confirm();
+  } catch (const NeedsLargePool&) {
+    MoveTo(services_.large_pool);
+  } catch (const Selection::NeedsPermit&) {
+    // It waits with no selection, which others' changes would make grow meanwhile.
+    needs_permit_ = true;
+    MoveTo(services_.pool);
+  } catch (const TooLarge& statement) {
+    RunAsJob(statement.collection);
+  }
+  return staged;
+}
+
+void Execution::OnLogged(Position position) {
+  outcome_.logged = true;
+  outcome_.position = position;
+  Release();
+}
+
+void Execution::OnLost() {
+  conflicts.Add();
+  outcome_.results.clear();
+  Release();
+  Run();
 }
 
 void Execution::Confirm() {
@@ -128,7 +141,7 @@ void Execution::OnLong() {
 void Execution::StepWithPermit() {
   try {
     if (std::exchange(needs_permit_, false)) permit_.Take(operation_);
-    large_ ? StepLarge(*std::exchange(large_, nullptr)) : Step();
+    large_ ? StepLarge(*std::exchange(large_, nullptr)) : void(Step(nullptr));
   } catch (const NeedsLargePool&) {
     throw;
   } catch (...) {
@@ -281,17 +294,18 @@ bool Execution::List(Draft& draft, const Statement& statement, const StatementRe
 }
 
 // Runs of statements that name their _id share an entry. One that needs a plan has its own.
-void Execution::Step() {
+// Returns whether it has left its work in the `offered` draft.
+bool Execution::Step(Draft* offered) {
   if (request_.may_run_as_job && turn_.digests.empty()) TakeTurn();
   AwaitRoom();
   if (request_.retry && !digest_) digest_ = DigestOf(request_, operation_);
-  std::unique_ptr<Draft> owned = NewDraft();
-  Draft& draft = *owned;
+  std::optional<Draft> own;
+  Draft& draft = offered != nullptr ? *offered : own.emplace(services_.sequencer, term_, request_.ns, request_.caller.get());
   const std::shared_ptr<const Rules>& rules = draft.basis().rules;
   if (request_.only_under && (!rules || &rules->collection() != request_.only_under.get())) {
     Fail(Code::kConflictingOperationInProgress, "the collection's definition has changed");
   }
-  if (TakeRemembered(draft)) return;
+  if (TakeRemembered(draft)) return false;
   std::vector<StatementResult> results;
   size_t error_bytes = 0;
   for (size_t number = outcome_.results.size(); number < request_.statements.size(); ++number) {
@@ -315,9 +329,10 @@ void Execution::Step() {
       result = {.error = std::move(error)};
     }
     if (!result && results.empty()) {
-      if (draft.borrows()) return void(was_grouped_ = true);
+      if (draft.borrows()) return false;
       Planned planned{std::move(action), draft.basis().snapshot->position()};
-      return RunPlanned(draft, planned);
+      RunPlanned(draft, planned);
+      return false;
     }
     if (!result) break;
     const bool stop =
@@ -325,83 +340,14 @@ void Execution::Step() {
     results.push_back(std::move(*result));
     if (stop || Fills(draft.bytes() + error_bytes, results.size())) break;
   }
-  if (!MayJoinGroup(draft, results.size())) {
+  if (!draft.borrows() || !draft.has_effects() || draft.weight() >= Pacer::kShortEntry) {
     Submit(draft, std::move(results));
-    return;
+    return false;
   }
   if (request_.retry) Remember(draft, request_, *digest_, 0, results);
-  Hold();  // Until SubmitGroup.
+  Hold();  // Until OnLogged or OnLost.
   outcome_.results = std::move(results);
-  grouped_ = std::move(owned);
-}
-
-// A statement that names its _id reads the end of the log from any basis, so it shares the group's.
-std::unique_ptr<Draft> Execution::NewDraft() const {
-  const Statement& first = request_.statements.front();
-  const bool by_id = request_.verb == Verb::kInsert || first.filter.front().name == "_id";
-  if (!group.empty() && !was_grouped_ && !was_outrun_ && request_.statements.size() == 1 && by_id &&
-      !first.multi) {
-    const Execution& last = *group.back();
-    if (&last.services_ == &services_ && last.term_ == term_ && last.request_.ns == request_.ns &&
-        last.grouped_->basis().rules) {
-      return std::make_unique<Draft>(*last.grouped_, request_.caller.get());
-    }
-  }
-  return std::make_unique<Draft>(services_.sequencer, term_, request_.ns, request_.caller.get());
-}
-
-// A group's members do not see each other's writes. So one that has lost goes alone, or a hot
-// document would take one write a round.
-bool Execution::MayJoinGroup(const Draft& draft, size_t statements) const {
-  return !was_grouped_ && !was_outrun_ && statements == request_.statements.size() &&
-         draft.has_effects() && draft.weight() < Pacer::kShortEntry &&
-         runtime::EventLoop::Current() != nullptr;
-}
-
-void Execution::JoinGroup() {
-  was_grouped_ = true;
-  if (group.empty()) runtime::EventLoop::Current()->Post(SubmitGroup);
-  group.push_back(Share());
-}
-
-void Execution::SubmitGroup() {
-  std::vector members(std::move_iterator(group.begin()), std::move_iterator(group.end()));
-  group.clear();
-  std::vector<Sequencer::Part> submissions;
-  submissions.reserve(members.size());
-  for (const auto& member : members) submissions.push_back(member->grouped_->TakeSubmission());
-  const auto results = members.front()->services_.sequencer.SubmitEach(submissions);
-  for (const auto& member : members | std::views::reverse) member->grouped_.reset();
-  for (size_t i = 0; i < members.size(); ++i) {
-    Execution& member = *members[i];
-    member.outcome_.logged = results[i].verdict == Verdict::kAccepted;
-    member.outcome_.position = results[i].position;
-    if (!member.outcome_.logged) {
-      conflicts.Add();
-      member.outcome_.results.clear();
-    }
-    member.Release();
-    if (!member.outcome_.logged) std::exchange(members[i], nullptr)->Run();
-  }
-  std::erase(members, nullptr);
-  if (!members.empty()) ConfirmTogether(std::move(members));
-}
-
-// They were logged in this order.
-void Execution::ConfirmTogether(std::vector<std::shared_ptr<Execution>> members) {
-  const Execution& last = *members.back();
-  if (members.front()->term_ != last.term_) {
-    for (const auto& member : members) member->Confirm();
-    return;
-  }
-  replica::Replica& replica = last.services_.replica;
-  auto done = [&replica, members = std::move(members)](const std::optional<Error>& error) {
-    for (const auto& member : members) {
-      const bool may_have_passed = error && member->outcome_.position <= replica.applied();
-      may_have_passed ? member->Confirm() : member->Finish(error);
-    }
-  };
-  replica.AwaitCommitted(last.term_, last.outcome_.position, std::move(done));
+  return true;
 }
 
 bool Execution::Fills(size_t bytes, size_t statements) const {

@@ -22,10 +22,17 @@ class Execution final : public Resumable {
             std::function<void(Outcome)> done);
 
   void Start();
-  void Run() override;
+  void Run() override { Advance(nullptr); }
+  void Finish(std::optional<Error> error) override;
   // From any thread: makes it log no more, and returns in place of `done` what it has logged, which
   // may not have committed. Nothing while it is logging or answering: ask again.
   std::optional<Outcome> Stop(const Error& reason);
+
+  // For the Lane. Returns whether all its work is now in this empty draft. If so, OnLogged and
+  // Finish must follow, or OnLost. If not, it has gone on by itself.
+  bool StageIn(Draft& draft) { return Advance(&draft); }
+  void OnLogged(Position position);
+  void OnLost();
 
  private:
   enum class State { kOpen, kHeld, kStopped };
@@ -50,16 +57,12 @@ class Execution final : public Resumable {
   Outcome Failure(Error error) const;
   void AwaitRoom();
   void StepWithPermit();
-  void Step();
+  bool Advance(Draft* offered);
+  bool Step(Draft* offered);
   uint64_t TurnDigest(const Statement& statement) const;
   void TakeTurn();
   void AwaitTurn(const Draft& draft, const Statement& statement);
   bool List(Draft& draft, const Statement& statement, const StatementResult& result);
-  std::unique_ptr<Draft> NewDraft() const;
-  bool MayJoinGroup(const Draft& draft, size_t statements) const;
-  void JoinGroup();
-  static void SubmitGroup();
-  static void ConfirmTogether(std::vector<std::shared_ptr<Execution>> members);
   std::unique_ptr<Action> Parse(size_t number, const Rules* rules);
   bool Fills(size_t bytes, size_t statements) const;
   void CheckRoomInReply(const std::vector<StatementResult>& results) const;
@@ -78,7 +81,6 @@ class Execution final : public Resumable {
   void Resume() override;
   void OnLong() override;
   void MoveTo(Pool& pool);
-  void Finish(std::optional<Error> error) override;
   std::shared_ptr<Execution> Share() {
     return std::static_pointer_cast<Execution>(shared_from_this());
   }
@@ -101,8 +103,6 @@ class Execution final : public Resumable {
   std::unique_ptr<Planned> large_;  // On its way to the pool of large writes.
   std::optional<Pacer> pacer_;      // Once the request has shown itself to be large.
   size_t unpaced_weight_ = 0;
-  std::unique_ptr<Draft> grouped_;  // All its work, while that waits for SubmitGroup.
-  bool was_grouped_ = false;
   bool in_large_pool_ = false;
   bool was_outrun_ = false;  // Then its drafts follow.
   int lost_commits_ = 0;     // Of this statement.

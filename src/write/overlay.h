@@ -1,5 +1,5 @@
 // What the leader has logged that some evaluator's snapshot does not show yet. Not thread-safe,
-// but for MayHoldAfter.
+// but for MayHoldAfter and Prefetch.
 //
 // Documents, claims on unique keys and session records share one key space, so one comparison of
 // positions finds any conflict.
@@ -84,6 +84,7 @@ class Overlay {
 
   // False if FindAfter would find nothing, as it mostly does. It may run beside any other call.
   bool MayHoldAfter(std::string_view slot, Position position) const;
+  void Prefetch(std::string_view slot) const { __builtin_prefetch(&cells_[CellOf(slot)], 1); }
   // Without a batch unless the slot was written after `position`.
   Latest FindAfter(std::string_view slot, Position position) const;
   // The collection's entries after `position`, oldest first.

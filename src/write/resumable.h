@@ -23,6 +23,10 @@ class Resumable : public std::enable_shared_from_this<Resumable> {
     Run();
   }
 
+  Services& services() const { return services_; }
+  const Request& request() const { return request_; }
+  Term term() const { return term_; }
+
  protected:
   Resumable(Services& services, Request request, Operation& operation)
       : services_(services), request_(std::move(request)), operation_(operation) {}

@@ -65,27 +65,6 @@ Sequenced Sequencer::Submit(std::span<Part> parts) {
   Batches forgotten;  // Freed once the lock is.
   forgotten.reserve(kUsuallyForgotten);
   const std::lock_guard lock(mutex_);
-  return Sequence(parts, forgotten, replica::LocalTime::Now());
-}
-
-std::vector<Sequenced> Sequencer::SubmitEach(std::span<Part> entries) {
-  std::vector<Sequenced> results;
-  results.reserve(entries.size());
-  Batches forgotten;
-  forgotten.reserve(entries.size() * kUsuallyForgotten);
-  try {
-    const std::lock_guard lock(mutex_);
-    const auto now = replica::LocalTime::Now();
-    for (Part& entry : entries) results.push_back(Sequence({&entry, 1}, forgotten, now));
-  } catch (const Wait&) {
-    results.resize(entries.size(), {Verdict::kConflict});
-  } catch (const Error&) {
-    results.resize(entries.size(), {Verdict::kConflict});
-  }
-  return results;
-}
-
-Sequenced Sequencer::Sequence(std::span<Part> parts, Batches& forgotten, replica::LocalTime now) {
   Enter(parts.front().basis->term);
   if (const Caller* caller = parts.front().submission.caller) Authorize(*caller);
   Verdict verdict = Verdict::kAccepted;
@@ -94,21 +73,45 @@ Sequenced Sequencer::Sequence(std::span<Part> parts, Batches& forgotten, replica
   }
   Trim(forgotten, parts.size());
   if (verdict != Verdict::kAccepted) return {verdict};
-  if (std::string& payload = parts.front().submission.payload; !payload.empty()) {
-    if (timestamps_.Lapsed()) {
-      timestamps_.Renew([this](std::string record) { Propose(std::move(record)); });
-    }
-    const Position position = Propose(std::move(payload), now);
-    for (const Part& part : parts) {
-      const std::shared_ptr<Batch>& batch = part.submission.batch;
-      batch->position = position;
-      overlay_.Add(batch);
-      for (Feed* feed : feeds_) {
-        if (feed->collection_ == batch->collection) feed->Add(batch);
-      }
+  if (!parts.front().submission.payload.empty()) Append(parts);
+  return {Verdict::kAccepted, std::max(tail_, parts.front().basis->snapshot->position())};
+}
+
+std::optional<Position> Sequencer::SubmitPassing(const Basis& basis,
+                                                 absl::FunctionRef<Submission(Test)> seal) try {
+  Batches forgotten;
+  forgotten.reserve(kUsuallyForgotten);
+  const std::lock_guard lock(mutex_);
+  Enter(basis.term);
+  if (Judge(basis, {}) != Verdict::kAccepted || HoldsBack(basis.collection(), nullptr)) {
+    return std::nullopt;
+  }
+  Part part{&basis, seal([this](std::span<const Read> reads, const Caller* caller) {
+              return !Changed(reads) && (caller == nullptr || Authorizes(*caller));
+            })};
+  Trim(forgotten, 1);
+  if (part.submission.payload.empty()) return std::nullopt;
+  Append({&part, 1});
+  return tail_;
+} catch (const Wait&) {
+  return std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+void Sequencer::Append(std::span<Part> parts) {
+  if (timestamps_.Lapsed()) {
+    timestamps_.Renew([this](std::string record) { Propose(std::move(record)); });
+  }
+  const Position position = Propose(std::move(parts.front().submission.payload));
+  for (const Part& part : parts) {
+    const std::shared_ptr<Batch>& batch = part.submission.batch;
+    batch->position = position;
+    overlay_.Add(batch);
+    for (Feed* feed : feeds_) {
+      if (feed->collection_ == batch->collection) feed->Add(batch);
     }
   }
-  return {Verdict::kAccepted, std::max(tail_, parts.front().basis->snapshot->position())};
 }
 
 std::shared_ptr<const Rules> Sequencer::RulesFor(const catalog::Catalog& catalog,
@@ -188,13 +191,14 @@ void Sequencer::Trim(Batches& forgotten, size_t added) {
 }
 
 // Failing now would spend a driver's one retry on a member that still calls itself primary.
-Position Sequencer::Propose(std::string payload, replica::LocalTime now) {
+Position Sequencer::Propose(std::string payload) {
   if (payload.size() + sizeof(Stamp) > replica::kMaxPayloadBytes) {
     Fail(Code::kBSONObjectTooLarge, "the write would log over {} MiB at once",
          replica::kMaxPayloadBytes >> 20);
   }
   if (stamps_) {
     const replica::MajorityClock& clock = replica_.clock();
+    const auto now = replica::LocalTime::Now();
     if (clock.known()) {
       stamp_ = stamp_.Next(tail_ != 0 ? tail_ : replica_.applied(), clock.ReachedMillis(now));
     }
@@ -214,18 +218,29 @@ void Sequencer::Authorize(const Caller& caller) const {
   caller.authorize(snapshot->catalog());
 }
 
+bool Sequencer::Authorizes(const Caller& caller) const try {
+  Authorize(caller);
+  return true;
+} catch (const Wait&) {
+  return false;
+} catch (const Error&) {
+  return false;
+}
+
+// A read from before a Renew may be older than the overlay, which then cannot vouch for it.
+bool Sequencer::Changed(std::span<const Read> reads) const {
+  return std::ranges::any_of(reads, [this](const Read& read) {
+    return read.position < floor_ || overlay_.FindAfter(read.slot, read.position).batch;
+  });
+}
+
 Verdict Sequencer::Judge(const Basis& basis, const Submission& submission) const {
   const Position position = basis.snapshot->position();
   if (floor_ > position) return Verdict::kOutrun;
   if (RedefinedAt(basis.ns) > position) return Verdict::kRedefined;
   if (stamps_ && basis.set_version < kSetVersion7)
     return Verdict::kRedefined;  // It has no details.
-  for (const Read& read : submission.reads) {
-    // One from before a Renew may be older than the overlay, which then cannot vouch for it.
-    if (read.position < floor_ || overlay_.FindAfter(read.slot, read.position).batch) {
-      return Verdict::kConflict;
-    }
-  }
+  if (Changed(submission.reads)) return Verdict::kConflict;
   if (submission.batch && HoldsBack(submission.batch->collection, submission.feed)) {
     return Verdict::kHeldBack;
   }

@@ -7,6 +7,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <memory>
@@ -92,6 +93,7 @@ class Sequencer {
 
   // Without a batch if the basis's snapshot holds the slot's latest value.
   Latest Find(const Basis& basis, std::string_view slot);
+  void Prefetch(std::string_view slot) const { overlay_.Prefetch(slot); }
 
   History& history() { return overlay_.history(); }
 
@@ -118,9 +120,11 @@ class Sequencer {
   // Logs effect::Tick if the clock has left the last entry behind. Throws as Log does.
   void Tick(Term term);
 
-  // Submits each as an entry of its own, under one hold of the lock. Where Submit would throw, this
-  // and all later ones have a conflict.
-  std::vector<Sequenced> SubmitEach(std::span<Part> entries);
+  // One entry for the independent writes of several requests. Under the lock, `seal` asks which of
+  // them Submit would accept, and returns the payload and batch of those. Nothing if none is logged,
+  // also where Submit would throw.
+  using Test = absl::FunctionRef<bool(std::span<const Read>, const Caller*)>;
+  std::optional<Position> SubmitPassing(const Basis& basis, absl::FunctionRef<Submission(Test)> seal);
 
  private:
   friend class Feed;
@@ -128,12 +132,14 @@ class Sequencer {
   bool Leads(Term term) const;
   void Enter(Term term);
   void Trim(Batches& forgotten, size_t added);
-  Position Propose(std::string payload, replica::LocalTime now = replica::LocalTime::Now());
+  Position Propose(std::string payload);
   Position Redefine(Position position, std::span<const std::string> redefined);
   void Authorize(const Caller& caller) const;
   Verdict Judge(const Basis& basis, const Submission& submission) const;
   bool HoldsBack(catalog::CollectionId collection, const Feed* own) const;
-  Sequenced Sequence(std::span<Part> parts, Batches& forgotten, replica::LocalTime now);
+  bool Changed(std::span<const Read> reads) const;
+  bool Authorizes(const Caller& caller) const;
+  void Append(std::span<Part> parts);
   Position RedefinedAt(std::string_view ns) const;
   // With whether they were made while the collection migrated.
   using RulesCache =

@@ -30,12 +30,6 @@ struct Header {
   std::optional<uint32_t> checksum;  // Of the statements whose results follow.
 };
 
-std::string RecordKey(const Retry& retry, size_t first) {
-  char number[sizeof(uint32_t)];
-  StoreAt(number, __builtin_bswap32(static_cast<uint32_t>(first)));
-  return Joined(retry.session, {number, sizeof number});
-}
-
 std::string Encode(const Header& header) {
   std::string record;
   PutFixed(record, header.checksum ? kVersionWithChecksum : kVersion);
@@ -156,6 +150,12 @@ void Stage(Draft& draft, const Retry& retry, size_t first, std::optional<uint32_
 }
 
 }  // namespace
+
+std::string RecordKey(const Retry& retry, size_t first) {
+  char number[sizeof(uint32_t)];
+  StoreAt(number, __builtin_bswap32(static_cast<uint32_t>(first)));
+  return Joined(retry.session, {number, sizeof number});
+}
 
 std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Retry& retry, size_t first) {
   std::optional<Record> record = Find(draft, retry, first);

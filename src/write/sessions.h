@@ -16,6 +16,8 @@
 
 namespace underway::write {
 
+std::string RecordKey(const Retry& retry, size_t first);
+
 // The results from statement `first` on, if they ran before. Throws kTransactionTooOld.
 std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Retry& retry, size_t first);
 

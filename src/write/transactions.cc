@@ -78,9 +78,7 @@ struct Transactions::Task final : Resumable {
   void OnLong() override;
   void Finish(std::optional<Error> error) override { owner.Finish(Share(), std::move(error)); }
   TaskPtr Share() { return std::static_pointer_cast<Task>(shared_from_this()); }
-  const Request& request() const { return request_; }
   Operation& operation() const { return operation_; }
-  Term term() const { return term_; }
 
   Transactions& owner;
   const Work work;

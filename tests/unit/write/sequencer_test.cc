@@ -97,20 +97,28 @@ TEST_F(SequencerTest, EntriesThatNobodyNeedsDoNotCountAgainstADraft) {
   EXPECT_EQ(slow.Submit().verdict, Verdict::kAccepted);
 }
 
-TEST_F(SequencerTest, EachOfAGroupIsJudgedAfterThoseBeforeIt) {
+TEST_F(SequencerTest, BorrowersShareAnEntryButForThoseThatConflict) {
+  Draft lender(sequencer_, term(), "db.c");
+  const Caller refused{.authorize = [](const auto&) { Fail(Code::kUnauthorized, "no"); }};
   std::deque<Draft> drafts;
-  std::vector<Sequencer::Part> group;
-  for (const char* key : {"a", "a", "b"}) {
-    Draft& draft = drafts.emplace_back(sequencer_, term(), "db.c");
+  std::vector<Draft*> group;
+  for (const std::string key : {"a", "a", "stale", "refused", "b"}) {
+    Draft& draft = drafts.emplace_back(lender, key == "refused" ? &refused : nullptr);
     ASSERT_FALSE(draft.GetSession(key));
-    draft.StageSession(key, "x");
-    group.push_back(draft.TakeSubmission());
+    draft.StageSession(key, std::to_string(group.size()));
+    group.push_back(&draft);
   }
-  const std::vector<Sequenced> results = sequencer_.SubmitEach(group);
-  EXPECT_EQ(results[0].verdict, Verdict::kAccepted);
-  EXPECT_EQ(results[1].verdict, Verdict::kConflict);
-  EXPECT_EQ(results[2].verdict, Verdict::kAccepted);
-  EXPECT_EQ(results[2].position, results[0].position + 1);
+  Draft rival(sequencer_, term(), "db.c");
+  rival.StageSession("stale", "rival");
+  const Position before = rival.Submit().position;
+
+  EXPECT_EQ(lender.SubmitBorrowers(group), before + 1);
+  EXPECT_EQ(group, (std::vector<Draft*>{&drafts[0], nullptr, nullptr, nullptr, &drafts[4]}));
+  while (member_.store().Current()->position() <= before) std::this_thread::yield();
+  EXPECT_EQ(member_.store().Current()->SessionRecord("a"), "0");
+  EXPECT_EQ(member_.store().Current()->SessionRecord("stale"), "rival");
+  EXPECT_EQ(member_.store().Current()->SessionRecord("refused"), std::nullopt);
+  EXPECT_EQ(member_.store().Current()->SessionRecord("b"), "4");
 }
 
 TEST_F(SequencerTest, ConcurrentIncrementsAreNotLost) {

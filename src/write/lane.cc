@@ -1,0 +1,139 @@
+#include "write/lane.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <array>
+#include <tuple>
+
+#include "base/knobs.h"
+#include "bson/key.h"
+#include "runtime/event_loop.h"
+#include "write/execution.h"
+
+namespace underway::write {
+namespace {
+
+constexpr size_t kWritesPerEntry = 32;
+constexpr size_t kPrefetchedWrites = 8;  // More would push each other out of the first cache.
+constexpr size_t kMostPrefetchedIdBytes = 256;
+
+// Waking a thread, and warming its caches, costs more than a write. So one that has many writes in
+// flight lets the next ones gather, for a small part of the time that those take to commit.
+constexpr int64_t kLeastWritesToRest = 16;
+
+void Prefetch(const Draft& draft, std::span<const std::shared_ptr<Execution>> writes) {
+  absl::InlinedVector<std::string, kPrefetchedWrites> id_keys, session_keys;
+  for (const auto& write : writes) {
+    const Request& request = write->request();
+    const Statement& statement = request.statements.front();
+    const auto [name, id] =
+        (request.verb == Verb::kInsert ? statement.document : statement.filter).front();
+    if (name == "_id" && id.bytes().size() <= kMostPrefetchedIdBytes) {
+      id_keys.push_back(bson::Key(id));
+    }
+    if (request.retry) session_keys.push_back(RecordKey(*request.retry, 0));
+  }
+  draft.Prefetch(id_keys, session_keys);
+}
+
+// What the writes of an entry have in common.
+auto TargetOf(const std::shared_ptr<Execution>& write) {
+  return std::tuple(&write->services(), write->term(), std::string_view(write->request().ns));
+}
+
+// False if each write must find out for itself why that failed, and wait or report it.
+bool TryOpen(std::optional<Draft>& draft, const Execution& write) try {
+  draft.emplace(write.services().sequencer, write.term(), write.request().ns);
+  return draft->basis().rules != nullptr;
+} catch (const Wait&) {
+  return false;
+} catch (const Error&) {
+  return false;
+}
+
+}  // namespace
+
+Lane* Lane::For(const Request& request) {
+  if (runtime::EventLoop::Current() == nullptr || request.statements.size() != 1) return nullptr;
+  const Statement& statement = request.statements.front();
+  const bool by_id = request.verb == Verb::kInsert || statement.filter.front().name == "_id";
+  thread_local const auto lane = std::make_shared<Lane>();
+  return by_id && !statement.multi ? lane.get() : nullptr;
+}
+
+void Lane::Add(std::shared_ptr<Execution> write) {
+  if (gathered_.empty()) runtime::EventLoop::Current()->Post([this] { Run(); });
+  gathered_.push_back(std::move(write));
+}
+
+void Lane::Run() {
+  if (const int64_t in_flight = in_flight_; in_flight >= kLeastWritesToRest && Knob(0) != 0) {
+    runtime::EventLoop::Current()->RestUntil(
+        Clock::now() + std::chrono::microseconds(std::min<int64_t>(Knob(0), in_flight * Knob(0) / 40)));
+  }
+  Writes writes(std::move_iterator(gathered_.begin()), std::move_iterator(gathered_.end()));
+  gathered_.clear();
+  if (!std::ranges::is_sorted(writes, {}, TargetOf)) std::ranges::stable_sort(writes, {}, TargetOf);
+  for (Span rest = writes; !rest.empty();) {
+    const auto end = std::ranges::upper_bound(rest, TargetOf(rest.front()), {}, TargetOf);
+    rest = rest.subspan(RunEntry({rest.begin(), end}));
+  }
+}
+
+// Returns how many of them it has dealt with.
+size_t Lane::RunEntry(Span writes) {
+  const std::shared_ptr<Execution> first = writes.front();  // The basis borrows its namespace.
+  std::optional<Draft> lender;
+  if (!TryOpen(lender, *first)) {
+    first->Run();
+    return 1;
+  }
+  std::array<std::optional<Draft>, kWritesPerEntry> drafts;
+  absl::InlinedVector<Draft*, kWritesPerEntry> parts;
+  Writes staged;
+  writes = writes.first(
+      std::min(writes.size(), lender->basis().set_version >= kSetVersion7 ? kWritesPerEntry : 1));
+  staged.reserve(writes.size());
+  size_t count = 0;
+  for (size_t weight = 0; count < writes.size() && weight < Pacer::kShortEntry; ++count) {
+    if (const Span next = writes.subspan(count); count % kPrefetchedWrites == 0 && next.size() > 1 && Knob(1) == 0) {
+      Prefetch(*lender, next.first(std::min(next.size(), kPrefetchedWrites)));
+    }
+    Draft& draft = drafts[count].emplace(*lender, writes[count]->request().caller.get());
+    if (!writes[count]->StageIn(draft)) continue;
+    weight += std::max(draft.weight(), draft.LoggedBytes());
+    parts.push_back(&draft);
+    staged.push_back(std::move(writes[count]));
+  }
+  if (staged.empty()) return count;
+  Position position = 0;
+  if (Knob(2) != 0) {
+    for (Draft*& part : parts) position = std::max(position, lender->SubmitBorrowers({&part, 1}));
+  } else {
+    position = lender->SubmitBorrowers(parts);
+  }
+  for (size_t i = 0; i < staged.size(); ++i) {
+    parts[i] != nullptr ? staged[i]->OnLogged(position) : std::exchange(staged[i], nullptr)->OnLost();
+  }
+  std::erase(staged, nullptr);
+  if (!staged.empty()) Confirm(std::move(staged), position);
+  return count;
+}
+
+void Lane::Confirm(Writes logged, Position position) {
+  replica::Replica& replica = logged.front()->services().replica;
+  const Term term = logged.front()->term();
+  const int64_t joined = Knob(2) != 0 ? 0 : std::ssize(logged) - 1;
+  in_flight_ += std::ssize(logged);
+  replica.CountJoinedWrites(joined);
+  replica.AwaitCommitted(term, position,
+                         [&replica, joined, self = shared_from_this(),
+                          logged = std::move(logged)](const std::optional<Error>& error) {
+                           self->in_flight_ -= std::ssize(logged);
+                           replica.CountJoinedWrites(-joined);
+                           for (const auto& write : logged) write->Finish(error);
+                         });
+}
+
+}  // namespace underway::write
