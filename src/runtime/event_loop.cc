@@ -9,7 +9,6 @@
 
 #include "base/check.h"
 #include "base/error.h"
-#include "base/knobs.h"
 
 namespace underway::runtime {
 namespace {
@@ -136,7 +135,6 @@ void EventLoop::Poll(Deadline until) {
   CHECK(count >= 0 || errno == EINTR);
   asleep_ = false;
   events_left_ = count == kEventsPerWait;
-  if (count > 0 && current_loop == this && Knob(3) != 0) rest_until_ = Clock::now() + Knob(3) * 1us;
   for (int i = 0; i < count; ++i) {
     auto* watcher = static_cast<Watcher*>(events[i].data.ptr);
     if (watcher != nullptr) watcher->OnEvents(events[i].events);

@@ -6,7 +6,6 @@
 #include <array>
 #include <tuple>
 
-#include "base/knobs.h"
 #include "bson/key.h"
 #include "runtime/event_loop.h"
 #include "write/execution.h"
@@ -18,9 +17,11 @@ constexpr size_t kWritesPerEntry = 32;
 constexpr size_t kPrefetchedWrites = 8;  // More would push each other out of the first cache.
 constexpr size_t kMostPrefetchedIdBytes = 256;
 
-// Waking a thread, and warming its caches, costs more than a write. So one that has many writes in
-// flight lets the next ones gather, for a small part of the time that those take to commit.
+// Writes cost less in longer runs, since the caches stay warm. So a thread that has many in flight
+// lets the next ones gather until some commit, or for about as long as those took to evaluate.
 constexpr int64_t kLeastWritesToRest = 16;
+constexpr std::chrono::microseconds kRestPerWrite{25};
+constexpr std::chrono::microseconds kLongestRest{1000};
 
 void Prefetch(const Draft& draft, std::span<const std::shared_ptr<Execution>> writes) {
   absl::InlinedVector<std::string, kPrefetchedWrites> id_keys, session_keys;
@@ -68,9 +69,9 @@ void Lane::Add(std::shared_ptr<Execution> write) {
 }
 
 void Lane::Run() {
-  if (const int64_t in_flight = in_flight_; in_flight >= kLeastWritesToRest && Knob(0) != 0) {
+  if (const int64_t in_flight = in_flight_; in_flight >= kLeastWritesToRest) {
     runtime::EventLoop::Current()->RestUntil(
-        Clock::now() + std::chrono::microseconds(std::min<int64_t>(Knob(0), in_flight * Knob(0) / 40)));
+        Clock::now() + std::min(kLongestRest, in_flight * kRestPerWrite));
   }
   Writes writes(std::move_iterator(gathered_.begin()), std::move_iterator(gathered_.end()));
   gathered_.clear();
@@ -97,7 +98,7 @@ size_t Lane::RunEntry(Span writes) {
   staged.reserve(writes.size());
   size_t count = 0;
   for (size_t weight = 0; count < writes.size() && weight < Pacer::kShortEntry; ++count) {
-    if (const Span next = writes.subspan(count); count % kPrefetchedWrites == 0 && next.size() > 1 && Knob(1) == 0) {
+    if (const Span next = writes.subspan(count); count % kPrefetchedWrites == 0 && next.size() > 1) {
       Prefetch(*lender, next.first(std::min(next.size(), kPrefetchedWrites)));
     }
     Draft& draft = drafts[count].emplace(*lender, writes[count]->request().caller.get());
@@ -107,12 +108,7 @@ size_t Lane::RunEntry(Span writes) {
     staged.push_back(std::move(writes[count]));
   }
   if (staged.empty()) return count;
-  Position position = 0;
-  if (Knob(2) != 0) {
-    for (Draft*& part : parts) position = std::max(position, lender->SubmitBorrowers({&part, 1}));
-  } else {
-    position = lender->SubmitBorrowers(parts);
-  }
+  const Position position = lender->SubmitBorrowers(parts);
   for (size_t i = 0; i < staged.size(); ++i) {
     parts[i] != nullptr ? staged[i]->OnLogged(position) : std::exchange(staged[i], nullptr)->OnLost();
   }
@@ -124,7 +120,7 @@ size_t Lane::RunEntry(Span writes) {
 void Lane::Confirm(Writes logged, Position position) {
   replica::Replica& replica = logged.front()->services().replica;
   const Term term = logged.front()->term();
-  const int64_t joined = Knob(2) != 0 ? 0 : std::ssize(logged) - 1;
+  const int64_t joined = std::ssize(logged) - 1;
   in_flight_ += std::ssize(logged);
   replica.CountJoinedWrites(joined);
   replica.AwaitCommitted(term, position,
