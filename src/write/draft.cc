@@ -29,7 +29,12 @@ effect::Write WriteOf(const Edit& edit) {
 
 Draft::Draft(Sequencer& sequencer, Term term, std::string_view ns, const Caller* caller)
     : sequencer_(sequencer), own_basis_(sequencer.Open(term, ns)), caller_(caller) {
-  collection_ = basis_.snapshot->Find(ns);
+  try {
+    collection_ = basis_.snapshot->Find(ns);
+  } catch (const Error&) {
+    sequencer_.Close(basis_);  // No destructor runs.
+    throw;
+  }
 }
 
 Draft::Draft(Draft& lender, const Caller* caller)
@@ -37,7 +42,7 @@ Draft::Draft(Draft& lender, const Caller* caller)
       basis_(lender.basis_),
       caller_(caller),
       collection_(lender.collection_),
- record_(lender.record_) {}
+      record_(lender.record_) {}
 
 void Draft::Renew() {
   CHECK(!borrows());
@@ -88,11 +93,13 @@ Verdict Draft::CatchUp() {
 void Draft::Prefetch(std::span<const std::string> id_keys,
                      std::span<const std::string> session_keys) const {
   using Views = absl::FixedArray<std::string_view>;
-  for (const std::string& key : id_keys) sequencer_.Prefetch(DocumentSlot(basis_.collection(), key));
+  for (const std::string& key : id_keys)
+    sequencer_.Prefetch(DocumentSlot(basis_.collection(), key));
   for (const std::string& key : session_keys) sequencer_.Prefetch(SessionSlot(key));
   basis_.snapshot->PrefetchSessionRecords(Views(session_keys.begin(), session_keys.end()));
   // In the other format, a document's key is not known until its _id has been looked up.
-  if (collection_->format().version == 1) collection_->Prefetch(Views(id_keys.begin(), id_keys.end()));
+  if (collection_->format().version == 1)
+    collection_->Prefetch(Views(id_keys.begin(), id_keys.end()));
 }
 
 Latest Draft::Lookup(std::string slot) {

@@ -39,7 +39,8 @@ class Draft {
   size_t weight() const { return Weight(bytes_, edits_.size()); }
 
   // Makes the reads of these, which follow at once, wait for memory together.
-  void Prefetch(std::span<const std::string> id_keys, std::span<const std::string> session_keys) const;
+  void Prefetch(std::span<const std::string> id_keys,
+                std::span<const std::string> session_keys) const;
   // Valid until the next call of any draft on its basis.
   std::optional<bson::View> Get(std::string_view id_key);
   std::optional<std::string> GetSession(std::string_view key);
@@ -74,9 +75,9 @@ class Draft {
   // For work that was outrun before. Until the next Submit or Renew it keeps a feed of its own, so
   // it is judged by what it read, however much is logged meanwhile. Throws as Feed does.
   void Follow();
-  // Logs the changes of drafts that borrow its basis as one entry, and returns its position. Sets to
-  // null those that it leaves out: each that Submit would not accept, or that has read a slot which
-  // an earlier one has read. They are of no use afterwards.
+  // Logs the changes of drafts that borrow its basis as one entry, and returns its position. Sets
+  // to null those that it leaves out: each that Submit would not accept, or that has read a slot
+  // which an earlier one has read. They are of no use afterwards.
   Position SubmitBorrowers(std::span<Draft*> drafts);
 
  private:

@@ -300,7 +300,9 @@ bool Execution::Step(Draft* offered) {
   AwaitRoom();
   if (request_.retry && !digest_) digest_ = DigestOf(request_, operation_);
   std::optional<Draft> own;
-  Draft& draft = offered != nullptr ? *offered : own.emplace(services_.sequencer, term_, request_.ns, request_.caller.get());
+  Draft& draft = offered != nullptr
+                     ? *offered
+                     : own.emplace(services_.sequencer, term_, request_.ns, request_.caller.get());
   const std::shared_ptr<const Rules>& rules = draft.basis().rules;
   if (request_.only_under && (!rules || &rules->collection() != request_.only_under.get())) {
     Fail(Code::kConflictingOperationInProgress, "the collection's definition has changed");

@@ -70,8 +70,8 @@ void Lane::Add(std::shared_ptr<Execution> write) {
 
 void Lane::Run() {
   if (const int64_t in_flight = in_flight_; in_flight >= kLeastWritesToRest) {
-    runtime::EventLoop::Current()->RestUntil(
-        Clock::now() + std::min(kLongestRest, in_flight * kRestPerWrite));
+    runtime::EventLoop::Current()->RestUntil(Clock::now() +
+                                             std::min(kLongestRest, in_flight * kRestPerWrite));
   }
   Writes writes(std::move_iterator(gathered_.begin()), std::move_iterator(gathered_.end()));
   gathered_.clear();
@@ -98,7 +98,8 @@ size_t Lane::RunEntry(Span writes) {
   staged.reserve(writes.size());
   size_t count = 0;
   for (size_t weight = 0; count < writes.size() && weight < Pacer::kShortEntry; ++count) {
-    if (const Span next = writes.subspan(count); count % kPrefetchedWrites == 0 && next.size() > 1) {
+    if (const Span next = writes.subspan(count);
+        count % kPrefetchedWrites == 0 && next.size() > 1) {
       Prefetch(*lender, next.first(std::min(next.size(), kPrefetchedWrites)));
     }
     Draft& draft = drafts[count].emplace(*lender, writes[count]->request().caller.get());
@@ -110,7 +111,8 @@ size_t Lane::RunEntry(Span writes) {
   if (staged.empty()) return count;
   const Position position = lender->SubmitBorrowers(parts);
   for (size_t i = 0; i < staged.size(); ++i) {
-    parts[i] != nullptr ? staged[i]->OnLogged(position) : std::exchange(staged[i], nullptr)->OnLost();
+    parts[i] != nullptr ? staged[i]->OnLogged(position)
+                        : std::exchange(staged[i], nullptr)->OnLost();
   }
   std::erase(staged, nullptr);
   if (!staged.empty()) Confirm(std::move(staged), position);

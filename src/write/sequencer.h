@@ -121,10 +121,11 @@ class Sequencer {
   void Tick(Term term);
 
   // One entry for the independent writes of several requests. Under the lock, `seal` asks which of
-  // them Submit would accept, and returns the payload and batch of those. Nothing if none is logged,
-  // also where Submit would throw.
+  // them Submit would accept, and returns the payload and batch of those. Nothing if none is
+  // logged, also where Submit would throw.
   using Test = absl::FunctionRef<bool(std::span<const Read>, const Caller*)>;
-  std::optional<Position> SubmitPassing(const Basis& basis, absl::FunctionRef<Submission(Test)> seal);
+  std::optional<Position> SubmitPassing(const Basis& basis,
+                                        absl::FunctionRef<Submission(Test)> seal);
 
  private:
   friend class Feed;

@@ -86,12 +86,14 @@ TEST_F(LaneTest, ARetryInTheSameRoundRunsOnce) {
 
 TEST_F(LaneTest, ADuplicateFailsAlone) {
   member_.writer().Change(
-      catalog::StartBuild{"db.u", {catalog::IndexSpec::Parse(test::Doc("{'name': 'k', 'key': {'k': 1}, 'unique': true}"))}},
+      catalog::StartBuild{"db.u", {{.name = "k", .key = test::Doc("{'k': 1}"), .unique = true}}},
       [](const ChangeOutcome&) {});
   Await([&] {
     const auto snapshot = member_.store().Current();
     const store::CollectionView* collection = snapshot->Find("db.u");
-    return collection != nullptr && std::ranges::any_of(collection->ReadyIndexes(), [](auto& index) { return index.definition->spec.name == "k"; });
+    return collection != nullptr &&
+           std::ranges::any_of(collection->ReadyIndexes(),
+                               [](auto& index) { return index.definition->spec.name == "k"; });
   });
   const auto outcomes =
       Round({InsertOne("{'_id': 1, 'k': 1}", "db.u"), InsertOne("{'_id': 1.0, 'k': 2}", "db.u"),
