@@ -1,9 +1,9 @@
 #include "write/lane.h"
 
+#include <absl/container/fixed_array.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <array>
 #include <tuple>
 
 #include "bson/key.h"
@@ -90,12 +90,12 @@ size_t Lane::RunEntry(Span writes) {
     first->Run();
     return 1;
   }
-  std::array<std::optional<Draft>, kWritesPerEntry> drafts;
   absl::InlinedVector<Draft*, kWritesPerEntry> parts;
   Writes staged;
   writes = writes.first(
       std::min(writes.size(), lender->basis().set_version >= kSetVersion7 ? kWritesPerEntry : 1));
   staged.reserve(writes.size());
+  absl::FixedArray<std::optional<Draft>, kWritesPerEntry> drafts(writes.size());
   size_t count = 0;
   for (size_t weight = 0; count < writes.size() && weight < Pacer::kShortEntry; ++count) {
     if (const Span next = writes.subspan(count);
