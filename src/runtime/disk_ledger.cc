@@ -15,6 +15,7 @@ constexpr uint64_t kMiB = 1 << 20;
 // and a holder takes a moment to notice that it is short.
 constexpr std::array<uint64_t, 9> kMarginMiB = {0, 8, 12, 32, 64, 128, 192, 288, 320};
 constexpr uint64_t kPieceBytes = 64 * kMiB;
+constexpr uint64_t kMostFlushedBytes = 256 * kMiB;  // Into one table.
 constexpr uint64_t kReserveStepBytes = 4 * kMiB;
 // The reserve does not grow into this, so that small files can still be written.
 constexpr uint64_t kUnreservedBytes = 8 * kMiB;
@@ -78,8 +79,9 @@ uint64_t DiskLedger::RoomOnLogDisk(Claim claim, uint64_t available) {
 void DiskLedger::Replenish() {
   if (reserve_file_.empty()) return;
   const std::lock_guard lock(reserve_mutex_);
-  // A table is rewritten together with a piece of the one above it.
-  const uint64_t rewritten = largest_table_ + std::min(largest_table_.load(), kPieceBytes);
+  // A table is rewritten together with a piece of the one above it. The largest may be yet to come.
+  const uint64_t stored = largest_table_ + std::min(largest_table_.load(), kPieceBytes);
+  const uint64_t rewritten = std::max(stored, std::min(need(Claim::kFlushes), kMostFlushedBytes));
   const uint64_t steps = (Line(Claim::kCompactions) + rewritten) / kReserveStepBytes + 1;
   const uint64_t wanted = steps * kReserveStepBytes;
   if (wanted > reserved_) {

@@ -140,6 +140,7 @@ Store::~Store() {
   state_->reclaimer->Stop();
   try {
     Barrier();
+    UpdateLedger().Replenish();  // For the last tables. The disk may be full by the next start.
   } catch (const Error& error) {
     LogWarning("the store closes unflushed, and will replay the log: {}", error.what());
   }

@@ -39,6 +39,22 @@ def test_deletes_free_a_table_on_a_disk_that_another_program_has_filled(make_set
         assert len(list(member.client.shop.scans.find())) == 100
 
 
+def test_a_member_that_stops_right_after_a_load_keeps_the_room_to_rewrite_it(make_set):
+    members = make_set(1, flags=["--cache-mb", 1024], start=False)
+    [member] = members.members
+    scans = [{"_id": i, "b": os.urandom(100_000)} for i in range(200)]
+    with own_disk(member, 200):
+        members.start().client.shop.scans.insert_many(scans)
+        member.stop()
+        fill(member.dir / "other")
+        members.start()
+        stored = table_bytes(member)
+        await_note(member, "nearly full")
+        fill(member.dir / "other")
+        member.client.shop.scans.delete_many({"_id": {"$in": list(range(0, 200, 10))}})
+        wait_until(lambda: table_bytes(member) < stored * 0.95, "space to be freed")
+
+
 def test_a_flush_fits_on_a_disk_that_another_program_has_filled(make_set):
     members = make_set(1, flags=["--cache-mb", 1024], start=False)
     [member] = members.members

@@ -50,6 +50,16 @@ TEST_F(DiskLedgerTest, AFullDiskStillHasRoomToFlushAndToRewriteATable) {
   EXPECT_EQ(DiskLedger([] { return 0; }, file_).Room(Claim::kFlushes), Reserved());
 }
 
+TEST_F(DiskLedgerTest, ATableThatIsFlushedOnAFullDiskCanBeRewritten) {
+  ledger_.SetNeed(Claim::kFlushes, 40 * kMiB);
+  ledger_.Replenish();
+  Fill();
+  ASSERT_TRUE(ledger_.Draw(Claim::kFlushes, 40 * kMiB));
+  unused_ -= 40 * kMiB;
+  ledger_.SetNeed(Claim::kFlushes, 0);
+  EXPECT_GT(ledger_.Room(Claim::kCompactions), 40 * kMiB);
+}
+
 TEST_F(DiskLedgerTest, TheLogCannotDrawWhatFlushesNeed) {
   ledger_.SetNeed(Claim::kFlushes, 5 * kMiB);
   ledger_.Replenish();
