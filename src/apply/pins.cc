@@ -21,6 +21,11 @@ void Pins::Add(const effect::Pin& pin, std::shared_ptr<const store::Snapshot> sn
   added_.notify_all();
 }
 
+void Pins::Clear() {
+  const std::lock_guard lock(mutex_);
+  for (std::deque<Pin>& pins : pins_) pins.clear();
+}
+
 std::shared_ptr<const store::Snapshot> Pins::Find(Position position) const {
   const std::lock_guard lock(mutex_);
   for (const std::deque<Pin>& pins : pins_) {

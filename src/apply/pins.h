@@ -25,6 +25,7 @@ class Pins {
   static constexpr auto kSessionLifetime = std::chrono::seconds(310);
 
   void Add(const effect::Pin& pin, std::shared_ptr<const store::Snapshot> snapshot);
+  void Clear();
   std::shared_ptr<const store::Snapshot> Find(Position position) const;
   // The newest for sessions, if it is at or after `position` and has five minutes left.
   std::shared_ptr<const store::Snapshot> FindSince(Position position) const;

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/types.h"
+#include "runtime/disk_ledger.h"
 
 namespace underway::engine {
 namespace {
@@ -25,8 +26,6 @@ constexpr std::chrono::milliseconds kTick{50};
 constexpr int64_t kTicksPerSecond = std::chrono::seconds(1) / kTick;
 // With more than this due, there are no rests.
 constexpr int64_t kMostOwedBytes = 64 << 20;
-// With less free, somebody may be waiting for the space.
-constexpr uint64_t kLeastFreeBytes = uint64_t{2} << 30;
 
 // Each holds a descriptor. Past half of this there is no waiting, and past all of it no steps.
 int64_t MostWaitingFiles() { return std::min<int64_t>(sysconf(_SC_OPEN_MAX) / 16, 4096); }
@@ -45,7 +44,8 @@ bool IsOursAlone(int fd) {
 
 bool HasRoom(int fd) {
   struct statvfs disk{};
-  return fstatvfs(fd, &disk) == 0 && disk.f_bavail * disk.f_frsize >= kLeastFreeBytes;
+  return fstatvfs(fd, &disk) == 0 && runtime::DiskLedger::RoomIn(disk.f_bavail * disk.f_frsize,
+                                                                 runtime::Claim::kDeletedFiles) > 0;
 }
 
 }  // namespace

@@ -68,7 +68,7 @@ Plan PlanInPieces(const rocksdb::ColumnFamilyMetaData& family, int level,
 }  // namespace
 
 bool TombstoneSweeper::Step(rocksdb::DB& db, std::span<rocksdb::ColumnFamilyHandle* const> families,
-                            const std::function<uint64_t()>& room) {
+                            const std::function<uint64_t()>& room, bool overwrites) {
   const Deadline began = Clock::now();
   std::erase_if(resting_, [began](const auto& each) { return each.second <= began; });
   uint64_t oldest_snapshot = 0;
@@ -89,10 +89,11 @@ bool TombstoneSweeper::Step(rocksdb::DB& db, std::span<rocksdb::ColumnFamilyHand
           level.files.size() >
               std::min<size_t>(CompactionLimits::kLevel0Tables,
                                db.GetOptions(family).level0_file_num_compaction_trigger);
+      const bool all = overdue || (overwrites && level.level < tables.levels.back().level);
       for (const rocksdb::SstFileMetaData& table : level.files) {
         const auto found = properties.find(table.db_path + table.name);
         // What a snapshot still sees would only be written again.
-        if (found == properties.end() || (found->second->num_deletions == 0 && !overdue) ||
+        if (found == properties.end() || (found->second->num_deletions == 0 && !all) ||
             table.largest_seqno > oldest_snapshot || table.being_compacted ||
             resting_.contains(table.name)) {
           continue;
@@ -115,8 +116,9 @@ bool TombstoneSweeper::Step(rocksdb::DB& db, std::span<rocksdb::ColumnFamilyHand
   options.compression = rocksdb::kDisableCompressionOption;  // As the family's.
   const uint64_t usual_bytes = db.GetOptions(best.family).target_file_size_base;
   options.output_file_size_limit =
-      in_pieces ? std::max(kLeastTableBytes, std::min(room() / kTablesPerRoom, usual_bytes))
-                : std::max(best.output_table_bytes, usual_bytes);
+      in_pieces || overwrites
+          ? std::max(kLeastTableBytes, std::min(room() / kTablesPerRoom, usual_bytes))
+          : std::max(best.output_table_bytes, usual_bytes);
   const std::function<bool()> go_on = [&room] { return room() > 0; };
   const CompactionRoom::Condition condition(*db.GetEnv(), go_on);
   const Partitioning::Cuts cuts(best.cuts);

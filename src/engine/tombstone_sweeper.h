@@ -26,8 +26,9 @@ class TombstoneSweeper {
  public:
   // Runs the compaction with the most tombstones for its size, or a step towards it, and gives it
   // up if the `room` on the disk comes to 0. Returns false if there was none to try.
+  // With `overwrites`, it also takes down tables without tombstones, and makes only small ones.
   bool Step(rocksdb::DB& db, std::span<rocksdb::ColumnFamilyHandle* const> families,
-            const std::function<uint64_t()>& room);
+            const std::function<uint64_t()>& room, bool overwrites);
 
  private:
   std::map<std::string, Deadline> resting_;  // Tables whose compaction did not succeed.

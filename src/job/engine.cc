@@ -66,7 +66,7 @@ class Engine::Parts {
         replica_(replica),
         writer_(writer),
         self_(replica.status().self),
-        aside_(store, options.is_copied),
+        aside_(store, options.is_copied, [&applier] { applier.DropPins(); }),
         runner_(store, options,
                 {.turns =
                      [this](const catalog::Catalog& catalog, const catalog::Collection& c) {
@@ -294,7 +294,8 @@ class Engine::Parts {
   }
 
   void FollowStanding(const replica::Status& status) {
-    if (!aside_.Update(status, replica_.set_version(), runner_.WantsAside())) return;
+    if (!aside_.Update(status, replica_.CanRead(), replica_.set_version(), runner_.WantsAside()))
+      return;
     replica_.StepAside(aside_.standing().aside ? "it migrates a collection in place" : "");
     runner_.Wake();
   }

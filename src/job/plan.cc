@@ -221,7 +221,8 @@ class Planner {
     Unfinished& unfinished =
         plan_.unfinished[work.job] = {.record = work.record, .begun = true, .may_switch = true};
     unfinished.buffered = *collection.targets().front().buffered;
-    if (IsPaused(work) && (layout.released() || collection.format() == wanted)) {
+    if (IsPaused(work) && !standing.needed &&
+        (layout.released() || collection.format() == wanted)) {
       unfinished.note = kPaused;
     } else if (inputs_.copying) {
       unfinished.note = kCopying;
@@ -386,8 +387,8 @@ class Planner {
     }
     if (needed > free) {
       unfinished.stalled = true;
-      return fmt::format("waiting for disk space: it needs {} MiB, and jobs may take {} MiB",
-                         (needed >> 20) + 1, free >> 20);
+      return fmt::format("waiting for disk space: it needs {} MiB, and jobs may take {} MiB{}",
+                         (needed >> 20) + 1, free >> 20, migration ? inputs_.standing.advice : "");
     }
     const uint64_t others = claim > 0 ? ClaimedAgainst(work) : 0;
     if (others > 0 && needed + others + Slack(claim + others) > free) {

@@ -90,7 +90,9 @@ struct Standing {
   bool has_turn = false;
   bool majority_whole = true;  // Of the other members' copies, as far as it knows.
   bool aside = false;
-  std::string wait;  // Why it may not release an old copy yet.
+  bool needed = false;  // It follows no leader, so a turn must end as soon as it can.
+  std::string wait;     // Why it may not release an old copy yet.
+  std::string advice;   // What would let it ask, if it may not.
 
   bool operator==(const Standing&) const = default;
 };

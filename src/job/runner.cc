@@ -373,7 +373,8 @@ void Runner::Follow(const store::Snapshot& snapshot) {
     const auto [it, added] = tasks_.try_emplace(work.record);
     Task& task = it->second;
     const catalog::Job* job = snapshot.catalog().FindJob(work.job);
-    task.throttle.SetRate(job != nullptr ? job->docs_per_second : 0);
+    const bool hurried = work.way != Work::Way::kBeside && hooks_.standing().needed;
+    task.throttle.SetRate(job != nullptr && !hurried ? job->docs_per_second : 0);
     if (!added) continue;
     task.work = work;
     task.progress = ProgressOf(work.job);

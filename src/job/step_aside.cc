@@ -12,68 +12,114 @@ using replica::State;
 
 // For drivers to stop sending reads.
 constexpr std::chrono::seconds kNotice{1};
+// A failover or a quick restart changes nothing.
+constexpr std::chrono::seconds kLasting{5};
 constexpr size_t kLeastVoters = 3;
+constexpr size_t kLeastElectable = 2;  // One leads, and one can take over.
+
+// The set, as this member sees it. Only `voters` counts the member itself.
+struct Census {
+  Census(const replica::Status& status, const std::set<MemberId>& holders) {
+    for (const replica::MemberStatus& member : status.members) {
+      const bool may_lead = member.voter && member.placement.priority > 0;
+      voters += member.voter ? 1 : 0;
+      if (member.id == status.self) {
+        self_votes = member.voter;
+        self_may_lead = may_lead;
+      }
+      if (!member.voter || member.id == status.self) continue;
+      electable += may_lead ? 1 : 0;
+      // Of two that hold turns, the first by name may go while the other still serves.
+      const bool holds = holders.contains(member.id);
+      const bool serves = member.reachable &&
+                          (member.state == State::kPrimary || member.state == State::kSecondary);
+      serving_electable += serves && may_lead && (!holds || member.id > status.self) ? 1 : 0;
+      if (holds) continue;
+      serving += serves ? 1 : 0;
+      whole += member.reachable && member.state == State::kCopying ? 0 : 1;
+    }
+  }
+
+  // A member that has just started may not know the others yet.
+  bool TooFewVoters() const { return self_votes && voters != 0 && voters < kLeastVoters; }
+  bool TooFewElectable() const { return self_may_lead && electable < kLeastElectable; }
+  bool SparesSelf() const {
+    return 2 * serving > voters && serving_electable >= (self_may_lead ? kLeastElectable : 1);
+  }
+
+  bool self_votes = true, self_may_lead = false;
+  size_t voters = 0, serving = 0, whole = 0, electable = 0, serving_electable = 0;
+};
 
 }  // namespace
 
-bool StepAside::Update(const replica::Status& status, int set_version, bool wanted) {
+bool StepAside::Update(const replica::Status& status, bool can_read, int set_version, bool wanted) {
   const std::set<MemberId> holders = store_.Current()->catalog().aside;
-  size_t voters = 0, serving = 0, whole = 0, electable = 0, serving_electable = 0;
-  bool votes = true;
-  for (const replica::MemberStatus& member : status.members) {
-    voters += member.voter ? 1 : 0;
-    if (member.id == status.self) votes = member.voter;
-    if (!member.voter || member.id == status.self) continue;
-    const bool may_lead = member.placement.priority > 0;
-    electable += may_lead ? 1 : 0;
-    // Of two that hold turns, the first by name may go while the other still serves.
-    const bool holds = holders.contains(member.id);
-    const bool serves =
-        member.reachable && (member.state == State::kPrimary || member.state == State::kSecondary);
-    serving_electable += serves && may_lead && (!holds || member.id > status.self) ? 1 : 0;
-    if (holds) continue;
-    serving += serves ? 1 : 0;
-    whole += member.reachable && member.state == State::kCopying ? 0 : 1;
+  const bool defers = DefersWrites(*store_.Current());
+  const Census census(status, holders);
+  const Clock::time_point now = Clock::now();
+  // One that a force has left out follows no leader until it has saved a whole store.
+  const bool other_leads = !status.leader.empty() && status.leader != status.self;
+  if (!defers || (other_leads && can_read)) led_at_ = now;
+  if (!defers || census.SparesSelf()) spared_at_ = now;
+  const bool too_few = census.TooFewVoters() || census.TooFewElectable();
+  const bool needed = now > led_at_ + kLasting;
+  const bool missed = needed || now > spared_at_ + kLasting;
+  Standing next{
+      .new_layouts = set_version >= kSetVersion7,
+      .may_ask = census.voters != 0 && !too_few && set_version >= kSetVersion7,
+      .has_turn = !too_few && !missed && (!census.self_votes || holders.contains(status.self)),
+      // Without a leader, the copies may be waiting for this member.
+      .majority_whole =
+          census.TooFewVoters() || (needed && !other_leads) || 2 * census.whole > census.voters,
+      .aside = defers,
+      .needed = needed};
+  if (census.TooFewElectable() && !census.TooFewVoters()) {
+    next.advice = ". To migrate in place, two other members need a priority above 0";
   }
-  const bool led = !status.leader.empty() && status.leader != status.self;
-  // A member that has just started may not know the others yet.
-  const bool too_few = votes && voters != 0 && (voters < kLeastVoters || electable == 0);
-  Standing next{.new_layouts = set_version >= kSetVersion7,
-                .may_ask = voters != 0 && !too_few && set_version >= kSetVersion7,
-                .has_turn = !too_few && (!votes || holders.contains(status.self)),
-                // Without a leader, the copies may be waiting for this member.
-                .majority_whole = too_few || !led || 2 * whole > voters};
-  // One must lead, and where the set has another, that one must be able to take over.
-  const bool spared = 2 * serving > voters && serving_electable >= std::min<size_t>(electable, 2);
-  next.aside = DefersWrites(*store_.Current()) || (wanted && next.has_turn && spared);
-  if (!next.aside || status.state == State::kPrimary) aside_since_ = std::nullopt;
-  if (!next.has_turn || !spared) {
-    next.wait = spared || (!next.has_turn && !holders.empty())
+  if (!next.has_turn || !census.SparesSelf()) {
+    next.wait = census.SparesSelf() || (!next.has_turn && !holders.empty())
                     ? "waiting for this member's turn to migrate in place"
                     : "waiting for a majority of other members to serve, to migrate in place";
+  } else if (!defers && !wanted) {
+    next.wait = "stepping aside to migrate in place";
+  }
+  if (defers) drop_pins_();
+  if (defers || !next.wait.empty()) {
+    attempt_ = {};
   } else {
-    next.wait = next.aside ? Obstacle(status) : "stepping aside to migrate in place";
+    AwaitReaders(status, next);
   }
   const std::lock_guard lock(mutex_);
   return std::exchange(standing_, next) != next;
 }
 
-std::string StepAside::Obstacle(const replica::Status& status) {
-  if (!aside_since_) {
-    aside_since_ = Clock::now();
-    fence_.reset();
+// The patience doubles, so that readers which always overlap are outlasted in the end.
+void StepAside::AwaitReaders(const replica::Status& status, Standing& standing) {
+  if (is_copied_()) {
+    attempt_ = {.patience = attempt_.patience};
+    standing.wait = "waiting for a backup or a copy of this member to end, to migrate in place";
+    return;
   }
-  if (DefersWrites(*store_.Current())) return {};
-  if (status.state != State::kRecovering || Clock::now() < *aside_since_ + kNotice) {
-    return "stepping aside to migrate in place";
+  standing.wait = "waiting for open cursors to end, to migrate in place";
+  if (attempt_.given_up) {
+    if (store_.HasSnapshotsBefore(*attempt_.fence)) return;
+    attempt_ = {.patience = 2 * attempt_.patience};
   }
-  // These would keep the old copy's tables on the disk.
-  if (!fence_) fence_ = store_.Fence();
-  if (store_.HasSnapshotsBefore(*fence_))
-    return "waiting for open cursors and snapshots to end, to migrate in place";
-  if (is_copied_())
-    return "waiting for a backup or a copy of this member to end, to migrate in place";
-  return {};
+  standing.aside = true;
+  const Clock::time_point now = Clock::now();
+  if (!attempt_.aside_since || status.state == State::kPrimary) {
+    attempt_ = {.aside_since = now, .patience = attempt_.patience};
+  }
+  if (status.state != State::kRecovering || now < *attempt_.aside_since + kNotice) {
+    standing.wait = "stepping aside to migrate in place";
+    return;
+  }
+  if (!attempt_.fence) attempt_.fence = store_.Fence();
+  drop_pins_();
+  if (!store_.HasSnapshotsBefore(*attempt_.fence)) return standing.wait.clear();
+  attempt_.given_up = now > *attempt_.aside_since + attempt_.patience;
+  standing.aside = !attempt_.given_up;
 }
 
 Standing StepAside::standing() const {

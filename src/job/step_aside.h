@@ -1,8 +1,9 @@
 // Takes this member out of service for a migration in place, and tells the plan when it may begin.
 //
-// The member steps aside once the catalog gives it a turn and the others that serve are a majority.
-// It then waits until drivers have heard, and until nothing that began earlier still reads its old
-// copy. It stays aside for as long as any collection defers its writes. Thread-safe.
+// Invariant: the member is aside only while the set can spare it, or until it can return. So it
+// steps aside only if the others could also lose their leader. It returns to service to wait for a
+// long reader of its old copy, or if the set misses it. Once that copy is released, the only way
+// back is to finish, which nothing holds up while it follows no leader. Thread-safe.
 #pragma once
 
 #include <mutex>
@@ -19,20 +20,31 @@ namespace underway::job {
 
 class StepAside {
  public:
-  StepAside(store::Store& store, std::function<bool()> is_copied)
-      : store_(store), is_copied_(std::move(is_copied)) {}
+  // `drop_pins` closes the snapshots that are kept only for reads to come.
+  StepAside(store::Store& store, std::function<bool()> is_copied, std::function<void()> drop_pins)
+      : store_(store), is_copied_(std::move(is_copied)), drop_pins_(std::move(drop_pins)) {}
 
   // Returns whether the standing has changed. One thread at a time.
-  bool Update(const replica::Status& status, int set_version, bool wanted);
+  bool Update(const replica::Status& status, bool can_read, int set_version, bool wanted);
   Standing standing() const;
 
  private:
-  std::string Obstacle(const replica::Status& status);
+  // One try to be rid of the old copy's readers, which would keep its tables on the disk.
+  struct Attempt {
+    std::optional<Clock::time_point> aside_since;
+    std::optional<uint64_t> fence;  // No reader has begun since.
+    bool given_up = false;
+    Clock::duration patience = std::chrono::seconds(3);
+  };
+
+  void AwaitReaders(const replica::Status& status, Standing& standing);
 
   store::Store& store_;
   const std::function<bool()> is_copied_;
-  std::optional<Clock::time_point> aside_since_;
-  std::optional<uint64_t> fence_;
+  const std::function<void()> drop_pins_;
+  Attempt attempt_;
+  Clock::time_point led_at_ = Clock::now();  // By another member.
+  Clock::time_point spared_at_ = led_at_;
   mutable std::mutex mutex_;
   Standing standing_;
 };

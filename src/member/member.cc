@@ -27,7 +27,6 @@ namespace fs = std::filesystem;
 
 constexpr size_t kNameLimitBytes = 255;
 constexpr int kHistoryHours = 24;
-constexpr uint64_t kOpeningBytes = 4 << 20;
 
 void CheckName(std::string_view what, std::string_view name) {
   if (name.empty() || name.size() > kNameLimitBytes ||
@@ -85,8 +84,9 @@ replica::Options WithScheduler(replica::Options options, runtime::Scheduler& sch
 
 // A store cannot open on a full disk, and a partial copy can be fetched again.
 void MakeRoomToOpen(const replica::Directory& directory) {
-  if (!fs::exists(directory.incoming) || runtime::AvailableBytes(directory.shelf) >= kOpeningBytes)
-    return;
+  if (!fs::exists(directory.incoming)) return;
+  const uint64_t available = runtime::AvailableBytes(directory.shelf);
+  if (runtime::DiskLedger::RoomIn(available, runtime::Claim::kLog) > 0) return;
   LogWarning("the partial copy in {} is dropped, since the disk is full",
              directory.incoming.string());
   fs::remove_all(directory.incoming);

@@ -17,8 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kSwitchSpareBytes = 4 << 20;  // For padding, and the next segment.
-
 uint64_t SegmentBytes(const Options& options) {
   return std::clamp<uint64_t>(options.log_retention_bytes / 8, 64 << 10, 64 << 20);
 }
@@ -186,7 +184,7 @@ void RequireRoomForLog(const Options& options, const log::Log& spool) {
     if (entry.is_regular_file() && entry.hard_link_count() == 1) room += entry.file_size();
   }
   if (old_bytes > options.free_bytes(directory.shelf) ||
-      spool.BytesAfter(0) + kSwitchSpareBytes > room) {
+      spool.BytesAfter(0) > runtime::DiskLedger::RoomIn(room, runtime::Claim::kLog)) {
     Fail(Code::kOutOfDiskSpace, "there is no room to put the copy's log in {}",
          directory.log.string());
   }

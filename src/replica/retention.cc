@@ -18,8 +18,6 @@ constexpr uint64_t kBytesPerDescriptor = 4 << 20;
 // A history no longer than this is quick to replay, with its builds.
 constexpr uint64_t kShortHistoryBytes = 16 << 20;
 constexpr uint64_t kFlushSlackBytes = 2 << 20;
-// Enough to compact in pieces.
-constexpr uint64_t kSweepBytes = 512 << 20;
 // The memtables may hold this much even on a full disk, so that deletes and drops are applied.
 constexpr uint64_t kLeastFlushableBytes = 1 << 20;
 // Without room for old log it keeps only this, and as much again for members that need it.
@@ -128,8 +126,7 @@ void Retention::MeasureSpace(const raft::Status& status) {
   const uint64_t owed = coming + 2 * unapplied;
   const auto lacks = [&](Claim claim) {
     const uint64_t log_disk = resources_.options.free_bytes(resources_.directory.log);
-    return ledger_.Room(claim) <= owed ||
-           runtime::DiskLedger::RoomOnLogDisk(claim, log_disk) <= coming;
+    return ledger_.Room(claim) <= owed || runtime::DiskLedger::RoomIn(log_disk, claim) <= coming;
   };
   while (lacks(Claim::kOldLog) && resources_.history.Shrink(0, INT64_MAX)) {
   }
@@ -140,21 +137,13 @@ void Retention::MeasureSpace(const raft::Status& status) {
   room_ = std::max(ledger_.Room(Claim::kOldLog), owed) - owed;
   if (!is_short) return;
   // A compaction frees nothing that a checkpoint still links, so it would only use up the room.
-  checkpoints_.Limit(ledger_.available() / 2);
+  checkpoints_.Limit(ledger_.RoomForCheckpoints());
   InBackground("free-deleted", freeing_, [this] { FreeDeleted(); });
-}
-
-// A member that is short of space on its own must not spend the room in which it could free some.
-uint64_t Retention::RoomForEntries() const {
-  const uint64_t unflushed = ledger_.need(Claim::kFlushes);
-  const uint64_t tables = std::max(ledger_.need(Claim::kCompactions), unflushed) - unflushed;
-  const uint64_t kept = std::min(tables / 2, kSweepBytes);
-  return std::max(ledger_.Room(Claim::kFlushes), kept) - kept;
 }
 
 // Half, since the log and compactions write too until the next measurement.
 uint64_t Retention::FlushableBytes() const {
-  return std::max(RoomForEntries() / 2, sweeping_ ? 0 : kLeastFlushableBytes);
+  return std::max(ledger_.RoomForEntries() / 2, sweeping_ ? 0 : kLeastFlushableBytes);
 }
 
 bool Retention::HasRoomToApply() {
@@ -202,7 +191,7 @@ void Retention::Trim(const raft::Status& status, Position needed) {
   // Entries that are not committed do not count: committing them may take more entries. Nor does
   // the log that it began with: applying that log frees it.
   takes_entries_ = unapplied <= log->BytesAfter(status.commit) + least_unapplied_ +
-                                    std::max(keep, RoomForEntries());
+                                    std::max(keep, ledger_.RoomForEntries());
   const uint64_t margin = kBacklogMarginBytes + (backlogged_ ? kResumeBytes : 0);
   backlogged_ =
       unflushed + margin > LimitBytes(held_bytes) &&

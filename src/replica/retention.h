@@ -53,7 +53,6 @@ class Retention {
   void Guard(const std::function<void()>& work);
   void InBackground(const char* name, std::atomic<bool>& running, std::function<void()> work);
   void FreeDeleted();
-  uint64_t RoomForEntries() const;
   uint64_t FlushableBytes() const;
   uint64_t KeptBytes() const;
   void MeasureSpace(const raft::Status& status);

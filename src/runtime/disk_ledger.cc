@@ -13,9 +13,10 @@ namespace {
 constexpr uint64_t kMiB = 1 << 20;
 // Each claim's line lies this far above the needs of those before it, since needs are estimates
 // and a holder takes a moment to notice that it is short.
-constexpr std::array<uint64_t, 9> kMarginMiB = {0, 8, 12, 32, 64, 128, 192, 288, 320};
+constexpr std::array<uint64_t, 10> kMarginMiB = {0, 8, 12, 32, 64, 128, 192, 288, 320, 2048};
 constexpr uint64_t kPieceBytes = 64 * kMiB;
 constexpr uint64_t kMostFlushedBytes = 256 * kMiB;  // Into one table.
+constexpr uint64_t kMostSweepBytes = 512 * kMiB;
 constexpr uint64_t kReserveStepBytes = 4 * kMiB;
 // The reserve does not grow into this, so that small files can still be written.
 constexpr uint64_t kUnreservedBytes = 8 * kMiB;
@@ -72,7 +73,17 @@ uint64_t DiskLedger::RoomInPlace(bool at_best) const {
   return Beyond(available_() + (at_best ? HeldAfter(Claim::kJobs) : 0), Margin(Claim::kWrites));
 }
 
-uint64_t DiskLedger::RoomOnLogDisk(Claim claim, uint64_t available) {
+uint64_t DiskLedger::SweepBytes() const {
+  return std::min(Beyond(need(Claim::kCompactions), need(Claim::kFlushes)) / 2, kMostSweepBytes);
+}
+
+uint64_t DiskLedger::RoomForEntries() const { return Beyond(Room(Claim::kFlushes), SweepBytes()); }
+
+uint64_t DiskLedger::RoomToReplay() const {
+  return Beyond(Room(Claim::kCompactions), SweepBytes() / 2);
+}
+
+uint64_t DiskLedger::RoomIn(uint64_t available, Claim claim) {
   return Beyond(available, Margin(claim));
 }
 

@@ -29,6 +29,7 @@ enum class Claim : uint8_t {
   kJobs,         // A job waits without room.
   kOldLog,       // Applied entries, kept for other members and as history.
   kColumns,
+  kDeletedFiles,  // They give back their space gradually only while there is room.
 };
 
 // What an unprivileged process may still write to the disk that holds `path`.
@@ -54,10 +55,14 @@ class DiskLedger {
   // A migration in place frees as much as it writes, and cannot be given up. So it goes before
   // compactions, though it has no share in the reserve.
   uint64_t RoomInPlace(bool at_best = false) const;
-  // The same order on a disk that holds only a log.
-  static uint64_t RoomOnLogDisk(Claim claim, uint64_t available);
-  // Not counting the reserve.
-  uint64_t available() const { return available_(); }
+  // New entries leave the room to compact in pieces, without which nothing could be freed.
+  uint64_t RoomForEntries() const;
+  // Replaying deferred writes frees their buffer, so it may take half of what entries leave.
+  uint64_t RoomToReplay() const;
+  // What copies and backups may keep of replaced tables, once writes have no room.
+  uint64_t RoomForCheckpoints() const { return available_() / 2; }
+  // The same order where no needs are known: on a disk that holds only a log, or outside a store.
+  static uint64_t RoomIn(uint64_t available, Claim claim);
 
   // The reserve is to hold the flushes and the rewriting of one table of this size.
   void SetLargestTable(uint64_t bytes) { largest_table_ = bytes; }
@@ -72,10 +77,11 @@ class DiskLedger {
     std::atomic<uint64_t> need = 0;
     std::atomic<uint64_t> held = 0;
   };
-  static constexpr size_t kClaims = static_cast<size_t>(Claim::kColumns) + 1;
+  static constexpr size_t kClaims = static_cast<size_t>(Claim::kDeletedFiles) + 1;
 
   Account& account(Claim claim) { return accounts_[static_cast<size_t>(claim)]; }
   const Account& account(Claim claim) const { return accounts_[static_cast<size_t>(claim)]; }
+  uint64_t SweepBytes() const;
   uint64_t HeldAfter(Claim claim) const;
   uint64_t RoomWith(Claim claim, uint64_t more) const;
   bool Resize(uint64_t bytes);  // The caller holds the lock.

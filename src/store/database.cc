@@ -502,9 +502,9 @@ void Database::Free(std::span<const Prefix> prefixes) {
   for (const auto& [family, ids] : by_family) remover_.Remove(*db_, handle(family), ids);
 }
 
-bool Database::SweepTombstones(const std::function<uint64_t()>& room) {
+bool Database::SweepTombstones(const std::function<uint64_t()>& room, bool overwrites) {
   const engine::Postponer::Waiver waiver(postponer_);
-  return !stopped_ && sweeper_.Step(*db_, handles_, room);
+  return !stopped_ && sweeper_.Step(*db_, handles_, room, overwrites);
 }
 
 void Database::RequireRead(const rocksdb::Status& status, Family family) const {

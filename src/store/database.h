@@ -119,7 +119,7 @@ class Database {
   // writes. One call at a time.
   void Free(std::span<const Prefix> prefixes);
   // See TombstoneSweeper::Step.
-  bool SweepTombstones(const std::function<uint64_t()>& room);
+  bool SweepTombstones(const std::function<uint64_t()>& room, bool overwrites);
 
   // Throws for a read that failed, after reporting any damage.
   void RequireRead(const rocksdb::Status& status, Family family) const;

@@ -173,7 +173,11 @@ bool Store::FreeDeleted(const std::function<uint64_t()>& room) {
     Barrier();
     piled += deletes;
   }
-  return swept->SweepTombstones(room);
+  // A replay overwrites documents, and frees its buffer only by whole tables beneath level 0.
+  const bool replays = std::ranges::any_of(Current()->unfinished(), [](const CollectionView& each) {
+    return each.layout().deferral && each.layout().deferral->replaying();
+  });
+  return swept->SweepTombstones(room, /*overwrites=*/replays);
 }
 
 void Store::LimitFlushes(Position position, bool last) {

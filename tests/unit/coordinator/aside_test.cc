@@ -65,5 +65,13 @@ TEST(Aside, FollowersGoFirstAndASilentHolderKeepsItsTurnUntilItIsRemoved) {
   EXPECT_EQ(DecideAside(view, {{"a", &wanting}, {"c", &wanting}})->members, Members{});
 }
 
+TEST(Aside, TwoMembersWithEveryUniqueIndexStay) {
+  const catalog::Catalog catalog;
+  const View view{.catalog = catalog, .self = "a", .voters = {"a", "b", "c"}};
+  const Report whole, wanting{.wants_aside = true}, late{.has_all_enforced = false};
+  EXPECT_FALSE(DecideAside(view, {{"a", &whole}, {"b", &wanting}, {"c", &late}}));
+  EXPECT_TRUE(DecideAside(view, {{"a", &whole}, {"b", &wanting}, {"c", &whole}}));
+}
+
 }  // namespace
 }  // namespace underway::coordinator

@@ -26,7 +26,7 @@ class DiskLedgerTest : public testing::Test {
 TEST_F(DiskLedgerTest, ClaimsRunOutFromTheLastToTheFirst) {
   ledger_.SetNeed(Claim::kFlushes, 5 * kMiB);
   ledger_.SetNeed(Claim::kCompactions, 50 * kMiB);
-  for (int last = static_cast<int>(Claim::kColumns); last > 0; --last) {
+  for (int last = static_cast<int>(Claim::kDeletedFiles); last > 0; --last) {
     unused_ = ledger_.Line(static_cast<Claim>(last));
     EXPECT_EQ(ledger_.Room(static_cast<Claim>(last)), 0);
     EXPECT_GT(ledger_.Room(static_cast<Claim>(last - 1)), 0);

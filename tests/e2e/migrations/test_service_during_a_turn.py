@@ -1,0 +1,140 @@
+"""A member that migrates in place stays aside only while the set can spare it."""
+
+import os
+
+import pytest
+from harness import underway, wait_until
+from job_tools import Invoices
+from migrations.test_migration_in_place import FREE_BYTES, serves
+from own_disk import own_disk
+from pymongo import ReplaceOne
+from replica_tools import SHORT_RETENTION, outrun_retention, preload, reconfigure
+
+
+def tight_set(make_set, **options):
+    members = make_set(3, start=False, **options)
+    for member in members.members:
+        preload(member, "small_disk")
+        member.env |= {"DISK_DIR": str(member.dir / "none"), "DISK_BYTES": str(FREE_BYTES)}
+    return members.start()
+
+
+def await_release(members, job):
+    """Returns the member that has begun to free its old copy."""
+    [aside] = wait_until(lambda: [m for m in members if job.on(m).get("docsDone")], "a turn")
+    return aside
+
+
+def pause_a_turn(members):
+    """Returns the invoices, the member that is aside, the leader, and the other follower."""
+    invoices = Invoices(members, count=3000)
+    job = invoices.migrate(2, rate=5)
+    aside = await_release(members.members, job)
+    job.control("pause")
+    job.wait(aside, lambda state: state.get("note") == "paused", "the pause")
+    leader = members.leader()
+    [whole] = set(members.members) - {aside, leader}
+    return invoices, aside, leader, whole
+
+
+def test_no_turn_begins_that_would_leave_the_leader_without_a_successor(make_set):
+    members = tight_set(make_set)
+    invoices = Invoices(members, count=100)
+    *electable, passive = members.members
+    wait_until(lambda: reconfigure(members, members.members, {passive: {"priority": 0}}))
+    job = wait_until(lambda: invoices.migrate(2, rate=0))
+    wait_until(lambda: invoices.format_on(passive) == 2, "the turn of the passive member")
+    for member in electable:
+        job.wait(member, lambda state: "priority above 0" in state.get("note", ""), "advice")
+        assert "for lack of room for two copies" not in member.log()
+    wait_until(lambda: reconfigure(members, members.members, {passive: {"priority": 0.1}}))
+    wait_until(lambda: all(invoices.format_on(member) == 2 for member in electable), "the rest")
+
+
+def test_a_paused_turn_ends_if_no_other_member_may_lead(make_set):
+    members = tight_set(make_set)
+    invoices, _, leader, whole = pause_a_turn(members)
+    wait_until(lambda: reconfigure(members, members.members, {whole: {"priority": 0}}))
+    wait_until(lambda: whole.client.admin.command("hello").get("passive"))
+    leader.kill()
+    invoices.write_batch()
+    invoices.check()
+
+
+def test_a_paused_turn_ends_if_the_only_other_member_needs_a_copy(make_set):
+    members = tight_set(make_set, flags=SHORT_RETENTION)
+    invoices, _, leader, whole = pause_a_turn(members)
+    whole.kill()
+    outrun_retention(members)
+    leader.kill()
+    whole.start(wait=False)
+    invoices.write_batch()
+    invoices.check()
+
+
+@pytest.mark.parametrize("left_out", [False, True])
+def test_a_paused_turn_outlasts_a_force(make_set, left_out):
+    members = tight_set(make_set)
+    invoices, aside, leader, whole = pause_a_turn(members)
+    members.new_client(w=3).shop.notes.insert_one({})
+    whole.kill()
+    wait_until(lambda: members.client.shop.notes.insert_one({}))  # A force on `whole` loses it.
+    leader.kill()
+    survivor = whole if left_out else aside
+    if left_out:
+        aside.kill()
+        whole.start(wait=False)
+    wait_until(lambda: reconfigure(survivor, [survivor], force=True), "the force")
+    if left_out:
+        aside.start(wait=False)
+        underway("member", "add", aside.address, "--uri", members.uri)
+    wait_until(lambda: invoices.on(aside).find_one(), "it to serve")
+    assert {each["_id"]: each for each in invoices.on(aside).find()} == invoices.model
+
+
+def test_a_snapshot_session_keeps_no_member_aside(make_set):
+    members = tight_set(make_set)
+    invoices = Invoices(members, count=1)
+    members.wait_until_caught_up()
+    with members.client.start_session(snapshot=True) as session:
+        invoices.collection.find_one(session=session)
+    invoices.migrate(2, rate=0)
+    wait_until(lambda: all(invoices.format_on(m) == 2 for m in members.members), "the migration")
+
+
+def test_a_member_serves_while_it_waits_for_a_long_cursor(make_set):
+    members = tight_set(make_set)
+    invoices = Invoices(members, count=100)
+    members.wait_until_caught_up()
+    cursors = [invoices.on(member).find(batch_size=10) for member in members.members]
+    firsts = [next(cursor) for cursor in cursors]
+    job = invoices.migrate(2, rate=0)
+    waiting = wait_until(
+        lambda: next((m for m in members.members if "cursors" in job.on(m).get("note", "")), None)
+    )
+    wait_until(lambda: serves(waiting), "it to serve again")
+    assert invoices.format_on(waiting) == 1
+    for first, cursor in zip(firsts, cursors, strict=True):
+        assert {each["_id"]: each for each in [first, *cursor]} == invoices.model
+    wait_until(lambda: invoices.format_on(waiting) == 2, "its turn")
+
+
+def test_deferred_writes_are_applied_without_room_for_them_twice(make_set):
+    members = make_set(3, flags=["--cache-mb", 64], start=False)
+    tight = members.members[2]
+    with own_disk(tight, 190):
+        invoices = Invoices(members.start(), count=1100)
+        job = invoices.migrate(2, rate=1)
+        await_release([tight], job)
+        scans = members.new_client(w=3).shop.invoices
+        ids = list(invoices.model)
+        for document in invoices.model.values():
+            document["scan"] = os.urandom(100_000)
+        for part in range(55):  # So that each table of the buffer spans all ids.
+            batch = [ReplaceOne({"_id": each}, invoices.model[each]) for each in ids[part::55]]
+            wait_until(lambda batch=batch: scans.bulk_write(batch), "a batch")
+        job.limit(0)
+        wait_until(lambda: invoices.format_on(tight) == 2, "the end of its turn")
+        assert {each["_id"]: each for each in invoices.on(tight).find()} == invoices.model
+        assert "for lack of room for two copies" in tight.log()
+        assert "copying the store" not in tight.log()
