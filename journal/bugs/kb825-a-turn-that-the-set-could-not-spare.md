@@ -1,4 +1,4 @@
-# KB825, KB827 and KB850: a member stayed aside when the set could not spare it
+# KB825, KB827, KB850 and KB901: a member stayed aside when the set could not spare it
 
 **Found by** independent, model-run checks of [migrations in place](../design/migration-room.md). A new test then found that a member which a force had left out in a paused turn never joined again.
 
@@ -20,4 +20,5 @@
 ## KB826: deferred writes needed their room twice
 
 Their buffer is freed by whole tables beneath level 0, and the documents that they replace by compactions, and nothing hurried either. On a nearly full disk the sweeper now takes
-every table down in small pieces during a replay, and the replay may use half of the room that new entries leave. Writes that fill the disk outright still make the member wait.
+every table down in small pieces during a replay, and the turn may use half of the room that new entries leave. That alone failed the test: one table of 64 MiB was
+larger than the room, so buffers now get small tables. Writes that fill the disk outright still make the member wait.

@@ -72,7 +72,7 @@ bool Replay::Advance() {
   const Deadline deadline = Clock::now() + env_.options.checkpoint_interval;
   // A flush cannot be given up, so each step must leave room for one.
   const auto has_room = [&ledger = *env_.store.ledger()] {
-    return ledger.RoomToReplay() > 2 * kMostStepBytes;
+    return ledger.RoomToFinish() > 2 * kMostStepBytes;
   };
   for (bool more = true; more && deferral() && has_room();) {
     const Clock::time_point asked = Clock::now();

@@ -79,7 +79,7 @@ uint64_t DiskLedger::SweepBytes() const {
 
 uint64_t DiskLedger::RoomForEntries() const { return Beyond(Room(Claim::kFlushes), SweepBytes()); }
 
-uint64_t DiskLedger::RoomToReplay() const {
+uint64_t DiskLedger::RoomToFinish() const {
   return Beyond(Room(Claim::kCompactions), SweepBytes() / 2);
 }
 

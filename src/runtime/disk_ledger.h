@@ -57,8 +57,8 @@ class DiskLedger {
   uint64_t RoomInPlace(bool at_best = false) const;
   // New entries leave the room to compact in pieces, without which nothing could be freed.
   uint64_t RoomForEntries() const;
-  // Replaying deferred writes frees their buffer, so it may take half of what entries leave.
-  uint64_t RoomToReplay() const;
+  // A migration in place that has begun may take half of what entries leave, so that it can end.
+  uint64_t RoomToFinish() const;
   // What copies and backups may keep of replaced tables, once writes have no room.
   uint64_t RoomForCheckpoints() const { return available_() / 2; }
   // The same order where no needs are known: on a disk that holds only a log, or outside a store.

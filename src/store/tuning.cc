@@ -74,6 +74,8 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
       kFamilies[static_cast<size_t>(family)].traits, cache, flush_bytes, scheduler);
   auto& collectors = options.table_properties_collector_factories;
   if (HoldsDocuments(family)) collectors.insert(collectors.begin(), NewColumnCollectors());
+  // A buffer is freed by whole tables as it is applied, and that may be the only room there is.
+  if (family == Family::kSide) options.target_file_size_base = 8 * kMiB;
   if (HasPrefixes(family)) options.sst_partitioner_factory = partitioning;
   return options;
 }

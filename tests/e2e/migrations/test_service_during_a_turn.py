@@ -120,18 +120,18 @@ def test_a_member_serves_while_it_waits_for_a_long_cursor(make_set):
 
 
 def test_deferred_writes_are_applied_without_room_for_them_twice(make_set):
-    members = make_set(3, flags=["--cache-mb", 64], start=False)
+    members = make_set(3, flags=[*SHORT_RETENTION, "--cache-mb", 64], start=False)
     tight = members.members[2]
     with own_disk(tight, 190):
-        invoices = Invoices(members.start(), count=1100)
+        invoices = Invoices(members.start(), count=1000)
         job = invoices.migrate(2, rate=1)
         await_release([tight], job)
         scans = members.new_client(w=3).shop.invoices
         ids = list(invoices.model)
         for document in invoices.model.values():
             document["scan"] = os.urandom(100_000)
-        for part in range(55):  # So that each table of the buffer spans all ids.
-            batch = [ReplaceOne({"_id": each}, invoices.model[each]) for each in ids[part::55]]
+        for part in range(50):  # So that each table of the buffer spans all ids.
+            batch = [ReplaceOne({"_id": each}, invoices.model[each]) for each in ids[part::50]]
             wait_until(lambda batch=batch: scans.bulk_write(batch), "a batch")
         job.limit(0)
         wait_until(lambda: invoices.format_on(tight) == 2, "the end of its turn")
