@@ -90,9 +90,13 @@ Link* Links::Take(bool needs_leader, Random& random) {
     if (suits && !pools_[server]->idle.empty()) candidates_.push_back(pools_[server].get());
   }
   if (candidates_.empty()) return nullptr;
-  Pool* pool = candidates_[random.Below(candidates_.size())];
-  Pool* other = candidates_[random.Below(candidates_.size())];
-  if (other->in_flight < pool->in_flight) pool = other;
+  const size_t count = candidates_.size();
+  const size_t first = random.Below(count);
+  Pool* pool = candidates_[first];
+  if (count > 1) {
+    Pool* other = candidates_[(first + 1 + random.Below(count - 1)) % count];
+    if (other->in_flight < pool->in_flight) pool = other;
+  }
   Link* link = pool->idle.back();
   if (!multiplex_) pool->idle.pop_back();
   ++pool->in_flight;

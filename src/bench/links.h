@@ -38,8 +38,8 @@ class Links {
   // Whether its member is gone, or has been replaced as leader.
   bool IsHopeless(const Link& link, bool needs_leader) const;
 
-  // A link with room for a request, or null. Like a driver, it takes the less busy of two random
-  // members.
+  // A link with room for a request, or null. Like a driver, it takes the less busy of two different
+  // members, drawn at random.
   Link* Take(bool needs_leader, Random& random);
   void Release(Link& link);
   void Close(Link& link);
