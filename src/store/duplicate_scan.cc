@@ -2,9 +2,11 @@
 
 #include <rocksdb/table_properties.h>
 
+#include <algorithm>
 #include <bit>
 #include <utility>
 
+#include "engine/key_filters.h"
 #include "engine/table_format.h"
 #include "store/rocks.h"
 
@@ -12,7 +14,10 @@ namespace underway::store {
 namespace {
 
 constexpr uint64_t kLeastVisitsToJudge = 256;
-constexpr uint64_t kSweptBytesPerProbe = 2048;  // Stored bytes, which take about as long.
+// Stored bytes, which take about as long.
+constexpr uint64_t kSweptBytesPerVisit = 128;
+constexpr uint64_t kSweptBytesPerProbe = 2048;
+constexpr uint64_t kMostFilterBytes = 8 << 20;
 constexpr int kSweptKeysPerVisit = 32;
 constexpr int kMostPassedEntries = 1024;  // Then it is quicker to open the files again.
 
@@ -35,12 +40,15 @@ DuplicateScan::DuplicateScan(const CollectionView& collection, const IndexView& 
                   return visit == Visit::kEveryKey || MustRead(table);
                 }) {}
 
+DuplicateScan::~DuplicateScan() = default;
+
 // RocksDB asks about a table before it yields any key past the table's first.
 bool DuplicateScan::MustRead(const rocksdb::TableProperties& table) {
   const auto mark =
       table.user_collected_properties.find(std::string(engine::sst::kDistinctProperty));
   if (mark == table.user_collected_properties.end()) return true;
-  skipped_ = true;
+  for (const auto& [name, value] : table.user_collected_properties) filter_bytes_ += value.size();
+  if (filter_bytes_ <= kMostFilterBytes) skipped_.push_back(table);
   const std::string& first = mark->second;
   if (first > key_ && first >= range_.begin && first < range_.end) first_keys_.insert(first);
   return false;
@@ -57,11 +65,18 @@ bool DuplicateScan::Next() {
   } else {
     return false;
   }
-  duplicated_ = HasTwoEntries(unmarked_) || (skipped_ && Probe());
+  duplicated_ = HasTwoEntries(unmarked_) || (MayHaveSkippedKey() && Probe());
   if (duplicated_ && unmarked_.Valid() && unmarked_.index_key() == key_) {
     unmarked_.Seek(PrefixEnd(key_));
   }
   return true;
+}
+
+bool DuplicateScan::MayHaveSkippedKey() const {
+  const std::string prefix = PrefixBytes(index_.prefix);
+  return filter_bytes_ > kMostFilterBytes || std::ranges::any_of(skipped_, [&](const auto& table) {
+           return engine::MayHoldKey(table, prefix, key_);
+         });
 }
 
 void DuplicateScan::SweepIfDense() {
@@ -72,7 +87,7 @@ void DuplicateScan::SweepIfDense() {
   const std::string next = PrefixEnd(key_);
   if (next.empty() ||
       snapshot.StoredBytes(index_.prefix, {section + range_.begin, section + key_}) >
-          visited_ * kSweptBytesPerProbe) {
+          visited_ * kSweptBytesPerVisit + probes_ * kSweptBytesPerProbe) {
     return;
   }
   sweep_.emplace(source_.emplace(snapshot, index_.prefix, column::Paths::Whole()),
@@ -110,6 +125,7 @@ bool DuplicateScan::HasTwoEntries(Cursor& cursor) const {
 }
 
 bool DuplicateScan::Probe() {
+  ++probes_;
   if (!whole_) {
     whole_ =
         collection_.ScanIndex(index_, {key_, range_.end}, Direction::kForward, Access::kSparse);

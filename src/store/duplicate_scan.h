@@ -8,14 +8,16 @@
 // That holds for a range that was merged twice: where the outputs differ, the drain wrote the
 // entry.
 //
-// Where those keys lie in most blocks, looking each up costs more than reading every entry straight
-// from the files. It then does that, and visits the keys that repeat and a few others.
+// A key is looked up only if the filter of a marked table admits it. Where such keys lie in most
+// blocks, that costs more than reading every entry straight from the files. It then does that, and
+// visits the keys that repeat and a few others.
 #pragma once
 
 #include <optional>
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "store/document_scan.h"
 #include "store/snapshot.h"
@@ -30,6 +32,7 @@ class DuplicateScan {
   // collection's snapshot must outlive it.
   DuplicateScan(const CollectionView& collection, const IndexView& index, KeyRange range,
                 Visit visit);
+  ~DuplicateScan();
   DuplicateScan(const DuplicateScan&) = delete;
   DuplicateScan& operator=(const DuplicateScan&) = delete;
 
@@ -41,6 +44,7 @@ class DuplicateScan {
  private:
   bool MustRead(const rocksdb::TableProperties& table);
   bool HasTwoEntries(Cursor& cursor) const;
+  bool MayHaveSkippedKey() const;
   bool Probe();
   void SweepIfDense();
   bool Sweep();
@@ -49,12 +53,14 @@ class DuplicateScan {
   const IndexView& index_;
   const KeyRange range_;
   const Visit visit_;
-  uint64_t visited_ = 0;
+  uint64_t visited_ = 0, probes_ = 0;
   std::string key_;
   bool duplicated_ = false;
-  bool skipped_ = false;              // Whether `unmarked_` has passed over any table.
+  // The tables that `unmarked_` has passed over, for as long as their filters are small.
+  std::vector<rocksdb::TableProperties> skipped_;
+  uint64_t filter_bytes_ = 0;
   std::set<std::string> first_keys_;  // Of those tables, still to visit.
-  Cursor unmarked_;                   // Sets the two above as it moves.
+  Cursor unmarked_;                   // Sets the three above as it moves.
   std::optional<Cursor> whole_;
   std::optional<DocumentSource> source_;
   std::optional<DocumentScan> sweep_;
