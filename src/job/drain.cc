@@ -18,6 +18,8 @@ constexpr int kWaitPerStep = 4;
 constexpr int64_t kUsualScale = 2;  // A round's first step finds the caches cold.
 constexpr int64_t kMostScale = 128;
 constexpr uint64_t kMostCounted = 10'000'000;  // About two seconds' worth.
+// So few take less time than their steps would wait for an idle core.
+constexpr uint64_t kMostUnpacedRecords = 100'000;
 // Of the interval. A round's flush may wait for that of the last, and both carry requests' writes.
 constexpr double kFlushShare = 0.5;
 
@@ -49,6 +51,10 @@ void DrainRound(const Environment& env, std::span<const store::Target> targets, 
   runtime::Task::Options options = env.TaskOptions();
   options.idles = true;  // But for its steps.
   const runtime::Task task(env.store.scheduler(), runtime::Priority::kJob, options);
+  std::optional<runtime::Task::Suspension> unpaced;
+  if (!env.migration && env.progress.Read().tally.side_records <= kMostUnpacedRecords) {
+    unpaced.emplace();
+  }
   const runtime::Seconds flush_time = kFlushShare * env.options.checkpoint_interval;
   double bytes = 0;
   for (int64_t scale = 1; !left.empty();) {
