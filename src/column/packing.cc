@@ -81,17 +81,30 @@ void PutFramed(std::string& out, std::span<const int64_t> values, Frame frame) {
   out.append(packed.data(), (values.size() * frame.bits + 7) / 8);
 }
 
+// Eight values fill whole bytes, so within them every place and shift is a constant.
+template <size_t kBits>
+void Unpack(const char* packed, int64_t least, std::span<int64_t> values) {
+  constexpr size_t kStride = 8;
+  const auto value = [&](size_t number) {
+    const uint64_t word = Load<uint64_t>(packed + number * kBits / 8) >> number * kBits % 8;
+    return Plus(least, kBits == 64 ? word : word & ((uint64_t{1} << kBits % 64) - 1));
+  };
+  for (; values.size() >= kStride; values = values.subspan(kStride), packed += kBits) {
+#pragma GCC unroll 8
+    for (size_t i = 0; i < kStride; ++i) values[i] = value(i);
+  }
+  for (size_t i = 0; i < values.size(); ++i) values[i] = value(i);
+}
+
 void TakeFramed(Reader& in, std::span<int64_t> values) {
+  static constexpr auto kByBits = []<size_t... kBits>(std::index_sequence<kBits...>) {
+    return std::array{&Unpack<kBits>...};
+  }(std::make_index_sequence<kMostPackedBits + 1>());
   const size_t bits = in.Fixed<uint8_t>();
   if (bits > kMostPackedBits && bits != 64) Damaged();
   const int64_t least = TakeSigned(in);
   const char* packed = in.Take((values.size() * bits + 7) / 8).data();
-  const uint64_t mask = bits == 64 ? UINT64_MAX : (uint64_t{1} << bits) - 1;
-  size_t bit = 0;
-  for (int64_t& value : values) {
-    value = Plus(least, Load<uint64_t>(packed + bit / 8) >> bit % 8 & mask);
-    bit += bits;
-  }
+  (bits == 64 ? &Unpack<64> : kByBits[bits])(packed, least, values);
 }
 
 void PutBlock(std::string& out, std::span<const int64_t> values) {

@@ -19,6 +19,8 @@ constexpr int kHashBits = 7;
 constexpr uint32_t kOdd = 0x9e3779b1;
 constexpr uint64_t kBlocksPerTrial = 32;
 constexpr size_t kToleratedPercent = 115;
+// The library takes a third of a build's time, and the next compaction of an index uses it anyway.
+constexpr size_t kToleratedPercentByTags = 150;
 
 }  // namespace
 
@@ -69,7 +71,8 @@ void BlockCompressor::Append(std::string_view block, std::span<const uint32_t> p
   const size_t own_bytes = out.size() - start;
   out.resize(start);
   AppendByLibrary(block, out);
-  by_places_ = own_bytes * 100 <= (out.size() - start) * kToleratedPercent;
+  const size_t tolerated = way_ == AppendLz4ByTags ? kToleratedPercentByTags : kToleratedPercent;
+  by_places_ = own_bytes * 100 <= (out.size() - start) * tolerated;
 }
 
 void BlockCompressor::AppendByLibrary(std::string_view block, ByteBuffer& out) const {

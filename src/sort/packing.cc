@@ -84,6 +84,7 @@ class Packer {
     Sizes least_ends = ~Sizes{}, most_ends{}, most_sizes{};
     ForEach(refs_, [&, keys = keys_](Ref& ref) {
       ref.word = 0;
+      PrefetchLater(keys + ref.offset);
       const Fields fields = HeaderOf(keys, ref).fields;
       const Sizes ends = ToSizes(fields.ends());
       const Sizes sizes = ends - ToSizes(fields.begins());
@@ -127,6 +128,7 @@ class Packer {
   // False unless the words took all of it.
   bool AppendField(size_t field, const Extent& extent, bool last) {
     constexpr int kFewBits = 24;
+    constexpr int kLeastUsefulBits = 12;
     for (size_t skipped = 0; free_bits_ > 0; skipped += kWordBytes) {
       const bool ends = extent.most_bytes <= skipped + kWordBytes;
       std::optional<Spread> spread;
@@ -138,6 +140,8 @@ class Packer {
           return Append(bits, extent.least_end,
                         [of = ranks.data()](uint64_t number) { return of[number]; });
         }
+        // So few of its bits would seldom break a tie.
+        if (free_bits_ < kLeastUsefulBits) return false;
         spread.reset();
       }
       if (!spread) spread = LoadBytes(field, extent, skipped);
@@ -168,7 +172,10 @@ class Packer {
 
   [[gnu::noinline]] Spread LoadWords(auto word_of) {
     uint64_t least = UINT64_MAX, most = 0, differing = 0;
+    const char* const keys = keys_;
     ForEach(refs_, [&, word_of, first = word_of(refs_[0]), to = codes_](const Ref& ref) mutable {
+      PrefetchLater(keys + ref.offset);
+      PrefetchLater(to);
       const uint64_t word = *to++ = word_of(ref);
       least = std::min(least, word);
       most = std::max(most, word);
@@ -185,6 +192,9 @@ class Packer {
     for (const Ref& ref : refs_) {
       if (dictionary.full()) return {};
       if ((to - codes_) % kRefsPerYield == 0) runtime::Yield();
+      PrefetchLater(&ref);
+      PrefetchLater(to);
+      PrefetchLater(keys + ref.offset);
       const Fields fields = HeaderOf(keys, ref).fields;
       const size_t begin = fields.begin(field);
       *to++ = dictionary.Number(keys + ref.offset + begin, fields.end(field) - begin);
@@ -198,6 +208,7 @@ class Packer {
     free_bits_ -= taken;
     if (taken > 0) {
       ForEach(refs_, [=, from = codes_, up = free_bits_](Ref& ref) mutable {
+        PrefetchLater(from);
         ref.word |= uint64_t{code_of(*from++)} >> (bits - taken) << up;
       });
     }

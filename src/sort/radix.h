@@ -72,12 +72,22 @@ inline uint64_t WordAt(const char* bytes, size_t size) {
   return LoadBigEndian64(bytes) & kMasks[std::min(size, sizeof(uint64_t))];
 }
 
+// For memory that is used in order. Requests that share the core push it out of the cache, and the
+// processor's own prefetching stops at every page.
+[[gnu::always_inline]] inline void PrefetchLater(const void* at) {
+  constexpr uintptr_t kAheadBytes = 2048;
+  __builtin_prefetch(std::bit_cast<const void*>(std::bit_cast<uintptr_t>(at) + kAheadBytes));
+}
+
 // Visits each in turn, and yields between thousands.
 [[gnu::always_inline]] inline void ForEach(std::span<Ref> refs, auto visit) {
   constexpr size_t kRefsPerYield = 4096;
   for (;;) {
     const size_t count = std::min(refs.size(), kRefsPerYield);
-    for (Ref& ref : refs.first(count)) visit(ref);
+    for (Ref& ref : refs.first(count)) {
+      PrefetchLater(&ref);
+      visit(ref);
+    }
     refs = refs.subspan(count);
     if (refs.empty()) return;
     runtime::Yield();

@@ -33,6 +33,7 @@ class SortBuffer {
     StoreAt(memory_ + bytes_ + offsetof(Header, value_size), static_cast<uint32_t>(value_size));
     StoreAt(memory_ + bytes_ + offsetof(Header, fields), fields.ends());
     ++count_;
+    PrefetchLater(memory_ + bytes_);
     refs()[0] = {HeadOf(memory_ + bytes_ + sizeof(Header), key_size),
                  static_cast<uint32_t>(bytes_ + sizeof(Header)), static_cast<uint32_t>(key_size)};
     bytes_ += sizeof(Header) + key_size + value_size;

@@ -142,7 +142,11 @@ struct DocumentScan::State {
     const column::Keys& keys = first().group()->keys();
     const std::string_view other = heads[1].input->key();
     uint32_t row = first().row() + 1;
-    while (row < end && CompareBytes(keys[row], other) < 0) ++row;
+    const auto clear = [&](uint32_t at) { return at < end && CompareBytes(keys[at], other) < 0; };
+    if (!clear(row)) return row;
+    constexpr uint32_t kLeap = 8;
+    while (clear(row + kLeap)) row += kLeap;
+    while (clear(++row)) continue;
     return row;
   }
 
