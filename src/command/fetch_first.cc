@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "bson/key.h"
+#include "command/fetch_queue.h"
 #include "command/service.h"
 #include "engine/table_reads.h"
 #include "member/member.h"
@@ -30,16 +31,6 @@ bson::Value NamedId(const Request& request) {
   return plain && id.bytes().size() <= kMostIdBytes ? id : bson::Value();
 }
 
-// The request meets any failure again, and reports it.
-void Fetch(store::Store& store, catalog::CollectionId id, std::string_view id_key) try {
-  Operation operation;  // So that the read counts as a request's, should the disk hang.
-  const Operation::Scope scope(operation);
-  const std::shared_ptr<const store::Snapshot> snapshot = store.Current();
-  store::Record record;
-  if (const auto* collection = snapshot->FindCollection(id)) collection->FindById(id_key, record);
-} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch)
-}
-
 }  // namespace
 
 void FetchFirst(Call& call, void (*next)(Call&)) {
@@ -57,21 +48,22 @@ void FetchFirst(Call& call, void (*next)(Call&)) {
   Service& service = call.service();
   // Overload control has not judged these requests yet, so only a few may wait here.
   if (collection == nullptr || store::CachedDocuments(*collection).HasId(id_key) ||
-      service.disk_pool().queued() >= service.options().max_queued_requests / 4) {
+      service.fetches().waiting() >= service.options().max_queued_requests) {
     return next(call);
   }
   engine::NoteDiskExpected();
   fetches.Add();
-  write::Writer& writer = call.member().writer();
-  const bool writes = request.command->kind == Kind::kWrite;
-  if (writes) writer.AddWaiting(1);
-  service.turns().Post(service.disk_pool(), call.client_id(),
-                       [&store, &writer, writes, collection = collection->definition().id,
-                        id_key = std::move(id_key), done = call.AwaitSuccess(next)] {
-                         Fetch(store, collection, id_key);
-                         if (writes) writer.AddWaiting(-1);
-                         done(std::nullopt);
-                       });
+  write::Writer* writer = request.command->kind == Kind::kWrite ? &call.member().writer() : nullptr;
+  if (writer != nullptr) writer->AddWaiting(1);
+  const auto resume = call.Await<bool>([next](Call& call, bool needed_disk) {
+    if (needed_disk) engine::NoteDiskNeeded();
+    next(call);
+  });
+  service.fetches().Add({collection->definition().id, std::move(id_key)},
+                        [writer, resume](bool needed_disk) {
+                          if (writer != nullptr) writer->AddWaiting(-1);
+                          resume(needed_disk);
+                        });
 }
 
 }  // namespace underway::command

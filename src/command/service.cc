@@ -5,6 +5,7 @@
 
 #include "base/disk_wait.h"
 #include "base/memory_account.h"
+#include "command/fetch_queue.h"
 #include "member/member.h"
 #include "member/repair.h"
 #include "store/store.h"
@@ -33,6 +34,7 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
       query_pool_("query", options.query_threads),
       check_pool_("check", kCheckThreads),
       disk_pool_("disk-read", kDiskThreads),
+      fetches_(std::make_unique<FetchQueue>(member.store(), disk_pool_)),
       status_pool_("status", kStatusThreads) {
   // Cursors that hold all they may must leave room for requests. A raised limit raises the budget.
   const int64_t more_buffers = server.shared().budget_bytes - wire::SharedState().budget_bytes;

@@ -28,9 +28,11 @@
 
 namespace underway::watch {
 class Streams;
-}
+}  // namespace underway::watch
 
 namespace underway::command {
+
+class FetchQueue;
 
 // The release of MongoDB whose protocol this is.
 // From this one on, mongorestore asks a server to keep empty timestamps.
@@ -82,6 +84,7 @@ class Service {
   runtime::FairQueue& turns() { return turns_; }
   Pool& parse_pool() { return parse_pool_; }
   // For short reads that must wait for the disk.
+  FetchQueue& fetches() { return *fetches_; }
   Pool& disk_pool() { return disk_pool_; }
   Pool& query_pool() { return query_pool_; }
   // For checks of whole collections, which may be paced to last for hours.
@@ -128,6 +131,7 @@ class Service {
   Pool query_pool_;
   Pool check_pool_;
   Pool disk_pool_;
+  const std::unique_ptr<FetchQueue> fetches_;
   Pool status_pool_;
   Outputs outputs_{member_};
   std::optional<runtime::Periodic> tidying_;

@@ -20,7 +20,7 @@ class SparingCache final : public rocksdb::Cache {
 
   rocksdb::Status Insert(const Slice& key, void* value, size_t charge, DeleterFn deleter,
                          Handle** handle, Priority priority) override {
-    const bool keeps = priority == Priority::HIGH || KeepsDataBlock();
+    const bool keeps = priority == Priority::HIGH || choice_.Keeps(*cache_);
     rocksdb::Status status = cache_->Insert(key, value, charge, deleter, handle, priority);
     if (!keeps) cache_->Erase(key);  // It lasts as long as its handle.
     return status;
@@ -51,19 +51,19 @@ class SparingCache final : public rocksdb::Cache {
   void EraseUnRefEntries() override { cache_->EraseUnRefEntries(); }
 
  private:
-  // The usage is a sum over all shards, so only the blocks that stay in any case look at it.
-  bool KeepsDataBlock() {
-    thread_local std::minstd_rand dice;
-    if (dice() % kBlocksPerKept != 0) return !full_.load(std::memory_order_relaxed);
-    full_.store(GetUsage() > GetCapacity() / 8 * 7, std::memory_order_relaxed);
-    return true;
-  }
-
   const std::shared_ptr<Cache> cache_;
-  std::atomic<bool> full_ = false;
+  DataBlockChoice choice_;
 };
 
 }  // namespace
+
+// The usage is a sum over all shards, so only the blocks that stay in any case look at it.
+bool DataBlockChoice::Keeps(const rocksdb::Cache& cache) {
+  thread_local std::minstd_rand dice;
+  if (dice() % kBlocksPerKept != 0) return !full_.load(std::memory_order_relaxed);
+  full_.store(cache.GetUsage() > cache.GetCapacity() / 8 * 7, std::memory_order_relaxed);
+  return true;
+}
 
 std::shared_ptr<rocksdb::Cache> KeepFewDataBlocks(std::shared_ptr<rocksdb::Cache> cache) {
   return std::make_shared<SparingCache>(std::move(cache));

@@ -1,5 +1,8 @@
 #include "engine/bloom_filter.h"
 
+#include <algorithm>
+#include <array>
+#include <utility>
 #include "base/coding.h"
 
 namespace rocksdb {
@@ -13,13 +16,15 @@ namespace {
 constexpr size_t kLineBytes = 64;
 constexpr int kLineBitsLog = 9;
 constexpr int kProbes = 6;  // The best for kBitsPerKey.
+constexpr int kMostProbes = 30;
 constexpr uint32_t kNextProbe = 0x9e3779b9;
 constexpr uint8_t kLayout[] = {0xff, 0, kProbes, 0, 0};
+constexpr size_t kProbesAt = 2;
 
-void ForEachBit(uint64_t hash, uint64_t lines, const auto& visit) {
+void ForEachBit(uint64_t hash, uint64_t lines, int probes, const auto& visit) {
   const size_t line = (static_cast<uint32_t>(hash) * lines >> 32) * kLineBytes;
   auto probe = static_cast<uint32_t>(hash >> 32);
-  for (int i = 0; i < kProbes; ++i, probe *= kNextProbe) {
+  for (int i = 0; i < probes; ++i, probe *= kNextProbe) {
     const uint32_t bit = probe >> (32 - kLineBitsLog);
     visit(line + bit / 8, 1 << bit % 8);
   }
@@ -27,22 +32,26 @@ void ForEachBit(uint64_t hash, uint64_t lines, const auto& visit) {
 
 }  // namespace
 
-bool BloomFilter::MayHold(std::string_view filter, std::string_view key) {
+uint64_t BloomFilter::Hash(std::string_view key) { return rocksdb::Hash64(key.data(), key.size()); }
+
+bool BloomFilter::MayHold(std::string_view filter, uint64_t hash) {
+  if (filter.size() < kLineBytes + sizeof kLayout) return true;
+  auto layout = Load<std::array<uint8_t, sizeof kLayout>>(filter.end() - sizeof kLayout);
+  const int probes = std::exchange(layout[kProbesAt], kProbes);
+  if (!std::ranges::equal(layout, kLayout) || probes > kMostProbes) return true;
   bool all = true;
-  ForEachBit(rocksdb::Hash64(key.data(), key.size()), filter.size() / kLineBytes,
+  ForEachBit(hash, (filter.size() - sizeof kLayout) / kLineBytes, probes,
              [&](size_t byte, int mask) { all &= (filter[byte] & mask) != 0; });
   return all;
 }
 
-void BloomFilter::Add(std::string_view key) {
-  hashes_.push_back(rocksdb::Hash64(key.data(), key.size()));
-}
+void BloomFilter::Add(std::string_view key) { hashes_.push_back(Hash(key)); }
 
 std::string BloomFilter::Finish() {
   const uint64_t lines = (hashes_.size() * kBitsPerKey >> kLineBitsLog) + 1;
   std::string filter(lines * kLineBytes + sizeof kLayout, '\0');
   for (const uint64_t hash : hashes_) {
-    ForEachBit(hash, lines, [bytes = filter.data()](size_t byte, int mask) {
+    ForEachBit(hash, lines, kProbes, [bytes = filter.data()](size_t byte, int mask) {
       bytes[byte] = static_cast<char>(bytes[byte] | mask);
     });
   }

@@ -17,8 +17,12 @@ class BloomFilter {
   size_t keys() const { return hashes_.size(); }
   // Of the keys since the last call, of which there must be some.
   std::string Finish();
-  // `filter` is a result of Finish.
-  static bool MayHold(std::string_view filter, std::string_view key);
+  static uint64_t Hash(std::string_view key);
+  // `filter` is a result of Finish, or RocksDB's. One of another layout may hold any key.
+  static bool MayHold(std::string_view filter, uint64_t hash);
+  static bool MayHold(std::string_view filter, std::string_view key) {
+    return MayHold(filter, Hash(key));
+  }
 
  private:
   std::vector<uint64_t> hashes_;

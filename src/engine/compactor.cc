@@ -86,7 +86,9 @@ bool Compactor::Run(const CompactionPlan& plan, int threads) {
   options.compression = rocksdb::kDisableCompressionOption;  // As the family's.
   options.output_file_size_limit = plan.table_bytes;
   options.max_subcompactions = threads;
-  return db_.CompactFiles(options, family_, plan.tables, plan.level).ok();
+  const bool done = db_.CompactFiles(options, family_, plan.tables, plan.level).ok();
+  hooks_.end();
+  return done;
 }
 
 }  // namespace underway::engine

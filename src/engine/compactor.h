@@ -22,6 +22,7 @@ class Compactor {
     std::function<CompactionLimits()> limits;
     // Before each compaction, with its bytes. It may wait, and false calls it off.
     std::function<bool(uint64_t)> begin = [](uint64_t) { return true; };
+    std::function<void()> end = [] {};  // After it. RocksDB tells no listener.
   };
 
   // It uses one of the threads while that keeps up.

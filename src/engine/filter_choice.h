@@ -17,9 +17,9 @@ namespace underway::engine {
 
 class FilterChoice : public rocksdb::TableFactory {
  public:
-  explicit FilterChoice(rocksdb::BlockBasedTableOptions options)
-      : whole_(NewFactory(options, /*partitioned=*/false)),
-        partitioned_(NewFactory(options, /*partitioned=*/true)),
+  FilterChoice(rocksdb::BlockBasedTableOptions options, bool reads_filters)
+      : whole_(NewFactory(options, /*partitioned=*/false, reads_filters)),
+        partitioned_(NewFactory(options, /*partitioned=*/true, reads_filters)),
         most_keys_(options.block_cache->GetCapacity() / kCacheBytesPerKey) {}
 
   void SetKeyCount(uint64_t keys) { fit_ = keys <= most_keys_; }
@@ -44,9 +44,10 @@ class FilterChoice : public rocksdb::TableFactory {
  private:
   static constexpr uint64_t kCacheBytesPerKey = 5;  // So filters take a quarter of it at most.
 
-  static TableFactory* NewFactory(rocksdb::BlockBasedTableOptions& options, bool partitioned) {
+  static TableFactory* NewFactory(rocksdb::BlockBasedTableOptions& options, bool partitioned,
+                                  bool reads_filters) {
     options.partition_filters = partitioned;
-    return new PinChoice(options);
+    return new PinChoice(options, reads_filters);
   }
 
   const std::unique_ptr<TableFactory> whole_, partitioned_;

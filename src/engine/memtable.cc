@@ -29,15 +29,11 @@ struct Group {
   std::array<EntryTree::Insertion, EntryTree::kMostInsertions> insertions;
 };
 thread_local Group group;
+std::atomic<uint64_t> used_memtables = 0;
 
 VersionedKey Sought(const Slice& internal_key, const char* entry) {
   return entry != nullptr ? VersionedKey::FromEntry(entry)
                           : VersionedKey::FromInternal(internal_key.ToStringView());
-}
-
-// The value's size follows the key and its version, in at most five bytes.
-size_t ValueBytes(const char* entry) {
-  return Reader({VersionedKey::FromEntry(entry).key.end() + sizeof(uint64_t), 5}).Varint();
 }
 
 // RocksDB may delete an iterator, only destroy it, or forget it, and does not publish the arena in
@@ -86,6 +82,7 @@ class TreeMemtable : public MemTableRep {
 
   void Insert(rocksdb::KeyHandle handle) override {
     const auto* entry = static_cast<const char*>(handle);
+    if (!used_.load(std::memory_order_relaxed) && !used_.exchange(true)) ++used_memtables;
     group.open ? group.Add({&tree_, entry}) : tree_.Insert(entry);
   }
   void InsertConcurrently(rocksdb::KeyHandle entry) override { Insert(entry); }
@@ -104,7 +101,8 @@ class TreeMemtable : public MemTableRep {
     std::pair visitor(state, visit);
     MemTableRep::Get(key, &visitor, [](void* given, const char* entry) {
       const auto [state, visit] = *static_cast<decltype(visitor)*>(given);
-      return !TooLargeToRead(ValueBytes(entry)) && visit(state, entry);
+      return !TooLargeToRead(ValueOfEntry(VersionedKey::FromEntry(entry)).size()) &&
+             visit(state, entry);
     });
     lent_ = nullptr;
   }
@@ -126,6 +124,7 @@ class TreeMemtable : public MemTableRep {
   static inline thread_local Iterator* lent_ = nullptr;
 
   EntryTree tree_;
+  std::atomic<bool> used_ = false;
 };
 
 class Factory : public rocksdb::MemTableRepFactory {
@@ -143,6 +142,15 @@ class Factory : public rocksdb::MemTableRepFactory {
 };
 
 }  // namespace
+
+uint64_t UsedMemtables() { return used_memtables; }
+
+// The value's size follows the key and its version, in at most five bytes.
+std::string_view ValueOfEntry(const VersionedKey& key) {
+  Reader reader({key.key.end() + sizeof key.version, 5});
+  const uint64_t bytes = reader.Varint();
+  return {reader.rest().data(), bytes};
+}
 
 GroupedInserts::GroupedInserts() { group.open = true; }
 

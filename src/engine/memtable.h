@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <string_view>
 #include <vector>
 
 namespace rocksdb {
@@ -12,9 +13,16 @@ class MemTableRepFactory;
 namespace underway::engine {
 
 class EntryTree;
+struct VersionedKey;
 
 // For families with the default comparator and no prefix extractor.
 std::shared_ptr<rocksdb::MemTableRepFactory> NewMemtableFactory();
+
+// Rises with the first write to any memtable of the process.
+uint64_t UsedMemtables();
+
+// Of an entry whose key is VersionedKey::FromEntry.
+std::string_view ValueOfEntry(const VersionedKey& key);
 
 // While one exists, this thread's entries may enter their memtables late, several at a time.
 // Nothing may read them or seal a memtable meanwhile.

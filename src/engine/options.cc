@@ -48,14 +48,14 @@ class WarningLogger : public rocksdb::Logger {
   }
 };
 
+}  // namespace
+
 // The other half is for connections.
 int TableFileLimit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  return static_cast<int>(std::clamp<rlim_t>(limit.rlim_cur / 2, 64, 1 << 18));
+  return static_cast<int>(std::clamp<rlim_t>(limit.rlim_cur / 4, 32, 1 << 18));
 }
-
-}  // namespace
 
 std::shared_ptr<rocksdb::Cache> NewBlockCache(uint64_t bytes) {
 #ifdef __SANITIZE_THREAD__
@@ -113,14 +113,16 @@ rocksdb::ColumnFamilyOptions FamilyOptions(const FamilyTraits& traits,
   if (traits.point_reads) {
     table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(BloomFilter::kBitsPerKey));
     table.partition_filters = true;
+  }
+  if (traits.point_reads && !traits.own_lookups) {
     options.memtable_whole_key_filtering = true;
     options.memtable_prefix_bloom_size_ratio =
         static_cast<double>(flush_bytes) / 256 / static_cast<double>(kNeverFullBytes);
   }
   if (traits.whole_filters && cache->GetCapacity() >= kWholeFiltersBytes) {
-    options.table_factory = std::make_shared<FilterChoice>(table);
+    options.table_factory = std::make_shared<FilterChoice>(table, !traits.own_lookups);
   } else {
-    options.table_factory = std::make_shared<PinChoice>(table);
+    options.table_factory = std::make_shared<PinChoice>(table, !traits.own_lookups);
   }
   options.memtable_factory = NewMemtableFactory();
   options.write_buffer_size = kNeverFullBytes;

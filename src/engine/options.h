@@ -18,7 +18,11 @@ struct FamilyTraits {
   bool point_reads = false;        // Its tables get Bloom filters.
   bool whole_filters = false;      // Those are not partitioned, while the cache can keep them all.
   bool scattered_updates = false;  // Large values are overwritten all over. It needs a Compactor.
+  bool own_lookups = false;        // A FamilyLookup reads its filters, and RocksDB does not.
 };
+
+// How many tables RocksDB may keep open. Lookups may keep as many again.
+int TableFileLimit();
 
 std::shared_ptr<rocksdb::Cache> NewBlockCache(uint64_t bytes);
 rocksdb::DBOptions DatabaseOptions(rocksdb::Env& env, int flush_threads, int compaction_threads);

@@ -13,13 +13,14 @@ namespace underway::engine {
 
 class PinChoice : public rocksdb::TableFactory {
  public:
-  explicit PinChoice(const rocksdb::BlockBasedTableOptions& options)
-      : pinning_(NewFactory(options, /*pins=*/true)),
-        plain_(NewFactory(options, /*pins=*/false)),
+  PinChoice(const rocksdb::BlockBasedTableOptions& options, bool reads_filters)
+      : writing_(rocksdb::NewBlockBasedTableFactory(options)),
+        pinning_(NewFactory(options, /*pins=*/true, reads_filters)),
+        plain_(NewFactory(options, /*pins=*/false, reads_filters)),
         cache_(options.block_cache) {}
 
   const char* Name() const override { return "underway.pins"; }
-  const Customizable* Inner() const override { return pinning_.get(); }
+  const Customizable* Inner() const override { return writing_.get(); }
   bool IsDeleteRangeSupported() const override { return true; }
 
   using TableFactory::NewTableReader;
@@ -35,17 +36,19 @@ class PinChoice : public rocksdb::TableFactory {
   }
   rocksdb::TableBuilder* NewTableBuilder(const rocksdb::TableBuilderOptions& options,
                                          rocksdb::WritableFileWriter* file) const override {
-    return pinning_->NewTableBuilder(options, file);
+    return writing_->NewTableBuilder(options, file);
   }
 
  private:
-  static TableFactory* NewFactory(rocksdb::BlockBasedTableOptions options, bool pins) {
+  static TableFactory* NewFactory(rocksdb::BlockBasedTableOptions options, bool pins,
+                                  bool reads_filters) {
+    if (!reads_filters) options.filter_policy = nullptr;
     options.pin_top_level_index_and_filter = pins;
     options.pin_l0_filter_and_index_blocks_in_cache = pins;  // Every miss asks each such file.
     return rocksdb::NewBlockBasedTableFactory(options);
   }
 
-  const std::unique_ptr<TableFactory> pinning_, plain_;
+  const std::unique_ptr<TableFactory> writing_, pinning_, plain_;
   const std::shared_ptr<rocksdb::Cache> cache_;
 };
 

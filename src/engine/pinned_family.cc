@@ -28,15 +28,20 @@ uint64_t ShownBytes(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
 
 }  // namespace
 
-PinnedFamily FamilyPinner::Pin(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
+PinnedFamily PinMemtables(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
   rocksdb::ReadOptions options = BaseReadOptions();
   options.read_tier = rocksdb::kMemtableTier;
+  PinnedFamily pinned;
+  // The iterator is never moved. It keeps what readers were shown when it was made.
+  pinned.memtables = OpenedMemtables([&] { pinned.pin.reset(db.NewIterator(options, family)); });
+  CHECK(!pinned.memtables.empty());
+  return pinned;
+}
+
+PinnedFamily FamilyPinner::Pin(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
   for (;; std::this_thread::yield()) {
     const uint64_t version = Version(db, family);
-    PinnedFamily pinned;
-    // The iterator is never moved. It keeps what readers were shown when it was made.
-    pinned.memtables = OpenedMemtables([&] { pinned.pin.reset(db.NewIterator(options, family)); });
-    CHECK(!pinned.memtables.empty());
+    PinnedFamily pinned = PinMemtables(db, family);
     std::unique_lock lock(mutex_);
     if (version == version_) pinned.tables = tables_;
     lock.unlock();

@@ -19,6 +19,9 @@ struct PinnedFamily {
   std::unique_ptr<rocksdb::Iterator> pin;
 };
 
+// Without the list of tables.
+PinnedFamily PinMemtables(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family);
+
 // One for each family. Listing thousands of tables holds up apply for milliseconds, so it keeps the
 // last list. Thread-safe.
 class FamilyPinner {

@@ -58,6 +58,7 @@ void SmallTables::Add(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
   std::vector<std::string> merged;
   if (db.CompactFiles(options, family, candidates.tables, 0, -1, &merged).ok()) {
     candidates.tables = std::move(merged);
+    merged_(family);
   } else {
     // A compaction takes the oldest, and can run for minutes. Unless the tables that arrive
     // meanwhile are merged, they alone set off the next one.

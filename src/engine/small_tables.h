@@ -20,7 +20,10 @@ namespace underway::engine {
 
 class SmallTables {
  public:
-  explicit SmallTables(runtime::Scheduler& scheduler) : scheduler_(scheduler) {}
+  using Merged = std::function<void(rocksdb::ColumnFamilyHandle*)>;
+  explicit SmallTables(
+      runtime::Scheduler& scheduler, Merged merged = [](auto*) {})
+      : scheduler_(scheduler), merged_(std::move(merged)) {}
 
   // Returns at once.
   void OnFlushed(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, std::string table,
@@ -39,6 +42,7 @@ class SmallTables {
            uint64_t bytes);
 
   runtime::Scheduler& scheduler_;
+  const Merged merged_;
   std::map<uint32_t, Candidates> candidates_;  // By family.
   // If it falls behind, RocksDB takes the tables itself, and what is queued ends at once.
   Pool thread_{"small-tables", 1};

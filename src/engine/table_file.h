@@ -1,8 +1,5 @@
 // Reads one of RocksDB's table files forward, without its cache or locks.
-//
-// It knows block-based tables of format version 5 as options.h sets them up: XXH3 checksums, LZ4 or
-// no compression, and an index of one or two levels. Anything else is Code::kUnsupportedFormat, and
-// damage is Code::kDataCorruptionDetected. One thread.
+// It throws as table_blocks.h says. One thread.
 #pragma once
 
 #include <cstdint>
@@ -11,9 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/coding.h"
-#include "base/short_bytes.h"
-#include "engine/table_format.h"
+#include "engine/table_blocks.h"
 
 namespace rocksdb {
 class FileSystem;
@@ -46,34 +41,10 @@ class TableFile {
  private:
   using Handle = sst::Handle;
 
-  // The entries of one block.
-  class Block {
-   public:
-    void Assign(std::string_view contents);
-    bool done() const { return at_ == end_; }
-    std::string_view key() const { return key_.view(); }
-    std::string_view NextValue();
-    // In an index, whose values have no length and may be deltas.
-    Handle NextHandle();
+  using Block = sst::Block;
 
-    std::string buffer;  // For the contents.
-
-   private:
-    uint64_t Varint();
-    std::string_view Take(uint64_t size);
-    void TakeKey(uint64_t shared, uint64_t added);
-
-    const char* at_ = nullptr;
-    const char* end_ = nullptr;
-    ByteBuffer key_;
-    Handle last_;
-  };
-
-  std::string_view Read(Handle extent, std::string& buffer) const;
-  void Unpack(Handle handle, std::string_view stored, Block& block, bool borrow) const;
-  void ReadBlock(Handle handle, Block& block);
+  sst::Input input() const { return {*file_, path_, size_}; }
   void ReadData(Handle handle);
-  void ReadProperties(Handle directory);
   std::string_view LastKey(const Block& index) const;
   std::optional<Handle> Find(Block& index, std::string_view begin) const;
   bool NextDataBlock(std::string_view begin);
@@ -81,10 +52,9 @@ class TableFile {
   const std::string path_;
   const uint64_t size_;
   std::unique_ptr<rocksdb::FSRandomAccessFile> file_;
-  bool partitioned_ = false;
   size_t index_tag_bytes_ = 0;
   Block top_, index_, data_;
-  std::string scratch_;
+  std::string top_buffer_, index_buffer_, data_buffer_;
   std::string window_buffer_;
   std::string_view window_;  // Data blocks read ahead, from `window_offset_`.
   uint64_t window_offset_ = 0;

@@ -25,15 +25,20 @@ constexpr size_t kMaxJudgedBytes = 512 << 10;
 
 // A needless trip to the disk pool costs a fraction of what a refused read does.
 constexpr int kGuessesPerRefusal = 24;
+constexpr int kGuessesPerRightGuess = 4;
 constexpr int kMostGuesses = 8 * kGuessesPerRefusal;
 
+constexpr std::string_view kRefusal = "the read would wait for the disk";
+
 thread_local int guesses_left = 0;
+
+void EarnGuesses(int guesses) { guesses_left = std::min(guesses_left + guesses, kMostGuesses); }
 
 bool AvoidsDisk() { return Operation::Current() != nullptr && Operation::Current()->avoids_disk(); }
 
 IOStatus Refuse() {
   Operation::Current()->NoteDiskAvoided();
-  return IOStatus::IOError("the read would wait for the disk");
+  return IOStatus::IOError(kRefusal);
 }
 
 IOStatus FromErrno(const std::string& path) {
@@ -67,7 +72,7 @@ class ReadOnlyFile : public rocksdb::FSRandomAccessFile {
       if (got > 0) {
         done += got;
       } else if (flags != 0 && (got == 0 || errno == EAGAIN)) {
-        guesses_left = std::min(guesses_left + kGuessesPerRefusal, kMostGuesses);
+        EarnGuesses(kGuessesPerRefusal);
         return Refuse();
       } else if (flags != 0) {
         flags = 0;  // Some file systems, such as tmpfs, cannot tell.
@@ -151,6 +156,12 @@ class LocalFiles : public rocksdb::FileSystemWrapper {
 };
 
 }  // namespace
+
+bool IsRefusal(const rocksdb::Status& status) {
+  return status.IsIOError() && status.getState() != nullptr && status.getState() == kRefusal;
+}
+
+void NoteDiskNeeded() { EarnGuesses(kGuessesPerRightGuess); }
 
 bool ExpectsDisk() { return guesses_left > 0; }
 

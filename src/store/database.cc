@@ -167,8 +167,8 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
           engine::WithReserve(std::make_shared<engine::KeepAfterFailure>(env_, stopped_), *ledger_),
           *ledger_))),
       values_(tuning.value_cache_bytes),
-      group_heads_(
-          std::make_unique<GroupHeads>(tuning.least_value_bytes / kValueBytesPerHeadByte)) {
+      group_heads_(std::make_unique<GroupHeads>(tuning.least_value_bytes / kValueBytesPerHeadByte)),
+      table_memory_(tuning.table_memory) {
   if (tuning.value_cache_bytes > tuning.least_value_bytes) {
     cache_keeper_ = engine::KeepCache(*scheduler_, values_, tuning.least_value_bytes);
   }
@@ -206,6 +206,11 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
   for (rocksdb::ColumnFamilyHandle* handle : handles_) {
     if (engine::ExcuseLevel0(*db_, handle)) excused_.push_back(handle);
   }
+  for (size_t i = 0; i < kFamilyCount; ++i) {
+    if (!HasOwnLookups(static_cast<Family>(i))) continue;
+    lookups_[i] =
+        std::make_unique<engine::FamilyLookup>(*db_, handles_[i], pinners_[i], *table_memory_);
+  }
   StartCompactors(tuning.threads);
   const auto watch = [this](const std::stop_token&) { WatchStalls(); };
   stall_watch_ =
@@ -222,6 +227,7 @@ void Database::Close() {
   for (const auto& compactor : compactors_) {
     if (compactor) compactor->Stop();
   }
+  lookups_ = {};
   for (rocksdb::ColumnFamilyHandle* handle : handles_) {
     db_->DestroyColumnFamilyHandle(handle).PermitUncheckedError();
   }
@@ -249,7 +255,8 @@ void Database::StartCompactors(int threads) {
           [this](uint64_t bytes) {
             Postpone(bytes);
             return !damaged_ && !stopped_;
-          }};
+          },
+      .end = [this] { RefreshLookups(); }};
   for (const Family family : {Family::kDocuments, Family::kClustered}) {
     compactors_[static_cast<size_t>(family)] =
         std::make_unique<engine::Compactor>(*db_, handle(family), threads, hooks);
@@ -285,7 +292,16 @@ uint64_t Database::PendingCompactionBytes() const {
   return bytes;
 }
 
+void Database::RefreshLookup(rocksdb::ColumnFamilyHandle* family) {
+  if (const auto& lookup = lookups_[family->GetID()]) lookup->Refresh();
+}
+
+void Database::RefreshLookups() {
+  for (rocksdb::ColumnFamilyHandle* family : handles_) RefreshLookup(family);
+}
+
 void Database::OnTablesChanged(rocksdb::ColumnFamilyHandle* family) {
+  RefreshLookup(family);
   if (const auto& compactor = compactors_[family->GetID()]) compactor->Wake();
   if (family == handle(Family::kIndexes)) {
     uint64_t bytes = 0;
@@ -345,6 +361,13 @@ bool Database::Get(Family family, std::string_view key, const rocksdb::Snapshot*
     value.PinSelf();
     return true;
   }
+  if (lookups_[static_cast<size_t>(family)]) {
+    engine::FamilyLookup::Search search({key, version->GetSequenceNumber(), cached});
+    const engine::Outcome outcome = Find(family, search, epoch, value);
+    engine::ThrowIfDiskAvoided();
+    CHECK(outcome != engine::Outcome::kRefused);
+    return outcome == engine::Outcome::kFound;
+  }
   rocksdb::ReadOptions options = BaseReadOptions();
   options.snapshot = version;
   options.fill_cache = access == Access::kCached;
@@ -354,6 +377,21 @@ bool Database::Get(Family family, std::string_view key, const rocksdb::Snapshot*
   RequireRead(status, family);
   if (cached) values_.Offer(key, epoch, value.ToStringView());
   return true;
+}
+
+engine::Outcome Database::Find(Family family, engine::FamilyLookup::Search& search, Epoch epoch,
+                               rocksdb::PinnableSlice& value) try {
+  const engine::Outcome outcome = lookups_[static_cast<size_t>(family)]->Find(search, value);
+  if (outcome == engine::Outcome::kFound && search.sought.fills_cache) {
+    values_.Offer(search.sought.key, epoch, value.ToStringView());
+  }
+  return outcome;
+} catch (const Error& error) {
+  // Damage to a footer can read as a feature that this release does not know.
+  if (error.code() == Code::kDataCorruptionDetected || error.code() == Code::kUnsupportedFormat) {
+    RequireRead(rocksdb::Status::Corruption(error.what()), family);
+  }
+  throw;
 }
 
 void Database::NoteWrite(Family family, std::string_view key,
@@ -396,6 +434,11 @@ void Database::EndStep(rocksdb::WriteBatch& batch, Position position) {
   // Of all records in the meta family, only this batch's and later ones reach the ticket.
   const Ticket ticket = db_->GetLatestSequenceNumber() + 1;
   Write(batch);
+  if (const uint64_t used = engine::UsedMemtables(); std::exchange(used_memtables_, used) != used) {
+    for (const auto& lookup : lookups_) {
+      if (lookup) lookup->AddMemtables();
+    }
+  }
   ClaimRoomToFlush();
   last_ = {ticket, position};
   group_heads_->EndStep(++epoch_);
@@ -497,6 +540,7 @@ void Database::Free(std::span<const Prefix> prefixes) {
   ThrowIfStopped();
   // A compaction that waits may hold some of these tables.
   const engine::Postponer::Waiver waiver(postponer_);
+  const absl::Cleanup unpin = [this] { RefreshLookups(); };
   std::map<Family, std::set<uint32_t>> by_family;
   for (const Prefix prefix : prefixes) by_family[prefix.family].insert(prefix.id);
   for (const auto& [family, ids] : by_family) remover_.Remove(*db_, handle(family), ids);
@@ -504,6 +548,7 @@ void Database::Free(std::span<const Prefix> prefixes) {
 
 bool Database::SweepTombstones(const std::function<uint64_t()>& room, bool overwrites) {
   const engine::Postponer::Waiver waiver(postponer_);
+  const absl::Cleanup unpin = [this] { RefreshLookups(); };
   return !stopped_ && sweeper_.Step(*db_, handles_, room, overwrites);
 }
 

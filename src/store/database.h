@@ -17,6 +17,7 @@
 
 #include "base/error.h"
 #include "base/types.h"
+#include "engine/family_lookup.h"
 #include "engine/files.h"
 #include "engine/pinned_family.h"
 #include "engine/postponer.h"
@@ -74,6 +75,10 @@ class Database {
   // A value as of a snapshot, from the cache of values if it can.
   bool Get(Family family, std::string_view key, const rocksdb::Snapshot* version, Epoch epoch,
            Access access, rocksdb::PinnableSlice& value);
+  // A step of the same, in a family with its own lookups. It does not ask the cache of values, and
+  // does not throw for a read that is refused.
+  engine::Outcome Find(Family family, engine::FamilyLookup::Search& search, Epoch epoch,
+                       rocksdb::PinnableSlice& value);
   engine::ValueCache& values() { return values_; }
   uint64_t cached_value_bytes() const { return values_.bytes(); }
   // The number of steps that have ended.
@@ -152,6 +157,8 @@ class Database {
   void NoteKey(Family family, std::string_view key, std::optional<std::string_view> value);
   void WriteToMemtables(rocksdb::WriteBatch& batch);
   void RecheckPinned(const rocksdb::SstFileMetaData& table) const;
+  void RefreshLookup(rocksdb::ColumnFamilyHandle* family);
+  void RefreshLookups();
   void StartCompactors(int threads);
   void Postpone(uint64_t compaction_bytes);
   void WatchStalls();
@@ -185,7 +192,10 @@ class Database {
       excused_;  // See ExcuseLevel0. These two are the watch's.
   bool compactions_off_ = false;
   std::unique_ptr<runtime::Periodic> stall_watch_;
-  engine::SmallTables small_tables_{*scheduler_};
+  engine::SmallTables small_tables_{*scheduler_, [this](auto* family) { RefreshLookup(family); }};
+  const std::shared_ptr<engine::TableMemory> table_memory_;
+  std::array<std::unique_ptr<engine::FamilyLookup>, kFamilyCount> lookups_;
+  uint64_t used_memtables_ = 0;                                              // As of the last step.
   std::array<std::unique_ptr<engine::Compactor>, kFamilyCount> compactors_;  // Of documents.
   std::atomic<bool> open_ = false;  // RocksDB may compact before those exist.
   Epoch epoch_ = 0;

@@ -27,14 +27,6 @@ Cursor ScanData(const Snapshot& snapshot, Prefix prefix, const KeyRange& range, 
 // After so many documents in a row that were in memory, the rest probably are too.
 constexpr int kMostNeedlessReads = 2;
 
-bool StartsDisk(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const std::string& key) {
-  Operation probe;
-  probe.AvoidDisk();
-  const Operation::Scope scope(probe);
-  rocksdb::PinnableSlice value;
-  return db.Get(BaseReadOptions(), family, key, &value).IsIOError();
-}
-
 Prefix IdsPrefix(const Layout& layout) {
   CHECK(layout.live.format.version == 2);
   return layout.live.targets[1].prefix;
@@ -87,12 +79,22 @@ void CollectionView::Prefetch(std::span<const std::string_view> doc_keys) const 
   database.values().PrefetchValues(base, doc_keys);
   if (Operation::Current() == nullptr || Operation::Current()->avoids_disk()) return;
   // A read that may not wait still starts the disk, so all of them are under way at once.
-  rocksdb::ColumnFamilyHandle* family = database.handle(layout().live.documents().prefix.family);
+  const Family family = layout().live.documents().prefix.family;
+  const auto starts_disk = [&](std::string_view key) {
+    Operation probe;
+    probe.AvoidDisk();
+    const Operation::Scope scope(probe);
+    // The cache of values must not get what a layer hides.
+    engine::FamilyLookup::Search search(
+        {key, snapshot_->version_->GetSequenceNumber(), /*fills_cache=*/!snapshot_->layer_});
+    rocksdb::PinnableSlice value;
+    return database.Find(family, search, snapshot_->epoch_, value) == engine::Outcome::kRefused;
+  };
   int needless = 0;
   for (const std::string_view doc_key : doc_keys) {
     const std::string key = base + std::string(doc_key);
     if (database.values().MayHold(key)) continue;
-    needless = StartsDisk(database.db(), family, key) ? 0 : needless + 1;
+    needless = starts_disk(key) ? 0 : needless + 1;
     if (needless == kMostNeedlessReads) return;
   }
 }

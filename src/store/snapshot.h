@@ -194,6 +194,7 @@ class Snapshot {
   friend class Batch;
   friend class Branch;
   friend class CachedDocuments;
+  friend class ColdFetch;
   friend class CollectionView;
   friend class Cursor;
   friend class DocumentSource;

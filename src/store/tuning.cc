@@ -5,6 +5,7 @@
 
 #include "engine/cache_keeper.h"
 #include "engine/paced_files.h"
+#include "engine/table_memory.h"
 #include "store/column_collector.h"
 #include "store/store.h"
 
@@ -18,14 +19,17 @@ struct NamedFamily {
   engine::FamilyTraits traits;
 };
 
-constexpr engine::FamilyTraits kOfDocuments{
-    .block_bytes = 8192, .point_reads = true, .whole_filters = true, .scattered_updates = true};
+constexpr engine::FamilyTraits kOfDocuments{.block_bytes = 8192,
+                                            .point_reads = true,
+                                            .whole_filters = true,
+                                            .scattered_updates = true,
+                                            .own_lookups = true};
 constexpr std::array<NamedFamily, kFamilyCount> kFamilies = {{
     {"default", {.block_bytes = 4096}},
     {"sessions", {.block_bytes = 4096, .point_reads = true, .whole_filters = true}},
     {"documents", kOfDocuments},
     {"clustered", kOfDocuments},
-    {"ids", {.block_bytes = 4096, .point_reads = true}},
+    {"ids", {.block_bytes = 4096, .point_reads = true, .own_lookups = true}},
     {"indexes", {.block_bytes = 4096}},
     {"side", {.block_bytes = 16384}},
 }};
@@ -49,6 +53,10 @@ std::shared_ptr<runtime::DiskLedger> NewLedger(rocksdb::Env& env, const Options&
 
 const char* FamilyName(Family family) { return kFamilies[static_cast<size_t>(family)].name; }
 
+bool HasOwnLookups(Family family) {
+  return kFamilies[static_cast<size_t>(family)].traits.own_lookups;
+}
+
 Tuning::Tuning(const Options& options)
     : env(options.env != nullptr ? *options.env : engine::PacedEnv()),
       scheduler(options.scheduler),
@@ -57,6 +65,7 @@ Tuning::Tuning(const Options& options)
       threads(options.threads != 0 ? options.threads
                                    : std::clamp(scheduler->machine().threads() / 2, 2, 8)),
       cache(engine::NewBlockCache(CacheBytes(options) / 3)),
+      table_memory(std::make_shared<engine::TableMemory>(cache, engine::TableFileLimit())),
       least_value_bytes(CacheBytes(options) / 3 * 2),
       value_cache_bytes(
           options.cache_bytes != 0

@@ -13,6 +13,10 @@
 #include "store/column_options.h"
 #include "store/layout.h"
 
+namespace underway::engine {
+class TableMemory;
+}
+
 namespace underway::store {
 
 struct Options;
@@ -30,6 +34,7 @@ struct Tuning {
   std::function<void(const Error&)> on_fault;
   int threads;
   std::shared_ptr<rocksdb::Cache> cache;
+  std::shared_ptr<engine::TableMemory> table_memory;
   uint64_t least_value_bytes;
   uint64_t value_cache_bytes;  // If more than the least, only while the machine has room.
   uint64_t flush_bytes;        // Written to all memtables together before they are flushed.
@@ -38,6 +43,7 @@ struct Tuning {
 };
 
 const char* FamilyName(Family family);
+bool HasOwnLookups(Family family);
 inline bool HoldsDocuments(Family family) {
   return family == Family::kDocuments || family == Family::kClustered;
 }

@@ -1,6 +1,5 @@
 // The store writes these tables itself, so RocksDB must read them as it does its own.
-#include <rocksdb/perf_context.h>
-
+#include <fstream>
 #include <random>
 
 #include "store/document_scan.h"
@@ -11,6 +10,13 @@ namespace underway::store {
 namespace {
 
 using Model = std::map<std::string, std::string>;
+
+uint64_t ReadsOfThisThread() {
+  std::ifstream counts("/proc/thread-self/io");
+  uint64_t count = 0;
+  for (std::string name; counts >> name >> count && name != "syscr:";) continue;
+  return count;
+}
 
 class TableBuilderTest : public StoreTest, public testing::WithParamInterface<Family> {
  protected:
@@ -124,13 +130,14 @@ TEST_P(TableBuilderTest, ItsFilterTurnsAwayAbsentKeysIfItsFamilyHasPointReads) {
   Model model;
   for (int i = 0; i < kKeys; ++i) model['\3' + IntKey(2 * i)] = Value("v");
   Check(model);
-  rocksdb::get_perf_context()->Reset();
+  Reopen();  // No block is cached, and these reads cache none.
+  const uint64_t before = ReadsOfThisThread();
   Record record;
   for (int i = 0; i < kKeys; ++i) {
     ASSERT_FALSE(db_->Current()->Get(prefix_, '\3' + IntKey(2 * i + 1), record));
   }
-  const uint64_t refused = rocksdb::get_perf_context()->bloom_sst_miss_count;
-  EXPECT_EQ(refused > kKeys * 98 / 100, GetParam() != Family::kIndexes) << refused;
+  const uint64_t reads = ReadsOfThisThread() - before;
+  EXPECT_EQ(reads < kKeys * 2 / 100, GetParam() != Family::kIndexes) << reads;
 }
 
 INSTANTIATE_TEST_SUITE_P(Families, TableBuilderTest,

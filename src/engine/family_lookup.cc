@@ -1,0 +1,163 @@
+#include "engine/family_lookup.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "engine/bloom_filter.h"
+#include "engine/entry_tree.h"
+#include "engine/memtable.h"
+#include "engine/status.h"
+#include "engine/table_format.h"
+#include "engine/table_reads.h"
+
+namespace underway::engine {
+namespace {
+
+// More new tables than this, as when a store opens, wait for their first lookups.
+constexpr size_t kMostPreparedTables = 256;
+
+struct Memtable {
+  const EntryTree* tree;
+  std::shared_ptr<rocksdb::Iterator> pin;
+};
+
+struct Table {
+  std::string_view first_key, last_key;
+  uint64_t least_sequence;  // Only this says when it was ingested: its records then all have 0.
+  uint64_t number;
+  std::shared_ptr<TableLookup> lookup;
+};
+
+// Tables that do not overlap, in order.
+using Run = std::vector<Table>;
+
+Outcome FindIn(const EntryTree& memtable, const Sought& sought, rocksdb::PinnableSlice& value) {
+  EntryTree::Iterator entries(memtable);
+  entries.SeekAtOrAfter({sought.key, sought.sequence << 8 | 0xff});
+  if (!entries.Valid()) return Outcome::kAbsent;
+  const VersionedKey found = VersionedKey::FromEntry(entries.entry());
+  if (found.key != sought.key) return Outcome::kAbsent;
+  if (sst::KindOf(found.version) != sst::kValue) return Outcome::kDeleted;
+  const std::string_view stored = ValueOfEntry(found);
+  if (TooLargeToRead(stored.size())) return Outcome::kRefused;
+  value.PinSelf(stored);
+  return Outcome::kFound;
+}
+
+Outcome FindIn(const Run& run, const Sought& sought, rocksdb::PinnableSlice& value) {
+  // Older versions of a key can begin the next table.
+  for (auto table = std::ranges::lower_bound(run, sought.key, {}, &Table::last_key);
+       table != run.end() && table->first_key <= sought.key; ++table) {
+    if (table->least_sequence > sought.sequence) continue;
+    const Outcome outcome = table->lookup->Find(sought, value);
+    if (outcome != Outcome::kAbsent) return outcome;
+  }
+  return Outcome::kAbsent;
+}
+
+}  // namespace
+
+struct FamilyLookup::Tables {
+  std::shared_ptr<rocksdb::Iterator> pin;  // Ends last, so that RocksDB deletes closed files.
+  std::shared_ptr<const rocksdb::ColumnFamilyMetaData> listed;
+  std::vector<Run> runs;  // Newest first.
+};
+
+struct FamilyLookup::View {
+  std::vector<Memtable> memtables;  // Newest first: all since the tables were listed.
+  std::shared_ptr<const Tables> tables;
+};
+
+FamilyLookup::Search::Search(const Sought& wanted) : sought(wanted) {
+  sought.hash = BloomFilter::Hash(sought.key);
+}
+
+FamilyLookup::FamilyLookup(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
+                           FamilyPinner& pinner, TableMemory& memory)
+    : db_(db),
+      family_(family),
+      pinner_(pinner),
+      memory_(memory),
+      view_(std::make_shared<View>(View{.tables = std::make_shared<Tables>()})) {
+  Refresh();
+}
+
+std::shared_ptr<const FamilyLookup::View> FamilyLookup::view() const {
+  const std::lock_guard lock(mutex_);
+  return view_;
+}
+
+Outcome FamilyLookup::Find(Search& search, rocksdb::PinnableSlice& value) const {
+  if (!search.view_) search.view_ = view();
+  const std::vector<Memtable>& memtables = search.view_->memtables;
+  const std::vector<Run>& runs = search.view_->tables->runs;
+  for (size_t& at = search.run_; at < memtables.size() + runs.size(); ++at) {
+    const Outcome outcome = at < memtables.size()
+                                ? FindIn(*memtables[at].tree, search.sought, value)
+                                : FindIn(runs[at - memtables.size()], search.sought, value);
+    if (outcome != Outcome::kAbsent) return outcome;
+  }
+  return Outcome::kAbsent;
+}
+
+void FamilyLookup::AddMemtables() {
+  PinnedFamily pinned = PinMemtables(db_, family_);
+  const std::shared_ptr<rocksdb::Iterator> pin = std::move(pinned.pin);
+  std::shared_ptr<const View> replaced;  // Ends without the lock.
+  const std::lock_guard lock(mutex_);
+  auto next = std::make_shared<View>(*view_);
+  auto place = next->memtables.begin();
+  for (const EntryTree* tree : pinned.memtables) {
+    if (tree == place->tree) break;
+    place = next->memtables.insert(place, {tree, pin}) + 1;
+  }
+  replaced = std::exchange(view_, std::move(next));
+}
+
+void FamilyLookup::Refresh() {
+  const std::lock_guard refreshing(refresh_mutex_);
+  PinnedFamily pinned = pinner_.Pin(db_, family_);
+  std::shared_ptr<const View> replaced = view();
+  if (pinned.tables == replaced->tables->listed) return;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<TableLookup>> known;
+  for (const Run& run : replaced->tables->runs) {
+    for (const Table& table : run) known.emplace(table.number, table.lookup);
+  }
+
+  const auto tables = std::make_shared<Tables>(Tables{std::move(pinned.pin), pinned.tables});
+  std::vector<TableLookup*> added;
+  for (const rocksdb::LevelMetaData& level : tables->listed->levels) {
+    const auto age = level.level != 0 && level.size > tables->listed->size / 2
+                         ? TableMemory::Age::kOldest
+                         : TableMemory::Age::kYoung;
+    for (const rocksdb::SstFileMetaData& table : level.files) {
+      std::shared_ptr<TableLookup> lookup = std::move(known[table.file_number]);
+      if (!lookup) {
+        lookup = std::make_shared<TableLookup>(*db_.GetFileSystem(), memory_,
+                                               table.directory + "/" + table.relative_filename,
+                                               table.size, age);
+        added.push_back(lookup.get());
+      }
+      if (level.level == 0 || &table == level.files.data()) tables->runs.emplace_back();
+      tables->runs.back().push_back({table.smallestkey, table.largestkey, table.smallest_seqno,
+                                     table.file_number, std::move(lookup)});
+    }
+  }
+  known.clear();
+  try {
+    if (added.size() <= kMostPreparedTables) std::ranges::for_each(added, &TableLookup::Prepare);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): a lookup meets it again.
+  }
+
+  auto next = std::make_shared<View>(View{.tables = tables});
+  for (const EntryTree* tree : pinned.memtables) next->memtables.push_back({tree, tables->pin});
+  std::shared_ptr<const View> latest;  // Ends without the lock.
+  const std::lock_guard lock(mutex_);
+  const std::vector<Memtable>& since = view_->memtables;
+  const auto listed = std::ranges::find(since, pinned.memtables.front(), &Memtable::tree);
+  if (listed != since.end()) next->memtables.insert(next->memtables.begin(), since.begin(), listed);
+  latest = std::exchange(view_, std::move(next));
+}
+
+}  // namespace underway::engine

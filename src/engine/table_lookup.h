@@ -1,0 +1,52 @@
+// Finds single keys in one table. Thread-safe.
+//
+// It throws as table_blocks.h says. A read that is refused (table_reads.h) is no exception.
+#pragma once
+
+#include <rocksdb/file_system.h>
+
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "engine/table_memory.h"
+
+namespace underway::engine {
+
+struct Sought {
+  std::string_view key;
+  uint64_t sequence = 0;  // Later versions are not seen.
+  bool fills_cache = true;
+  // After its next read, the thread's Operation is to avoid the disk.
+  bool waits_once = false;
+  uint64_t hash = 0;  // BloomFilter::Hash of the key.
+};
+
+enum class Outcome : uint8_t { kAbsent, kDeleted, kFound, kRefused };
+
+class TableLookup {
+ public:
+  // It reads nothing yet.
+  TableLookup(rocksdb::FileSystem& files, TableMemory& memory, std::string path, uint64_t size,
+              TableMemory::Age age);
+  ~TableLookup();
+
+  // Spares the first lookup the opening of the file, which a network thread may not do.
+  void Prepare();
+  Outcome Find(const Sought& sought, rocksdb::PinnableSlice& value);
+
+ private:
+  class Opened;
+  // Null if it is refused. If there is no room to keep the table open, `own` gets it.
+  Opened* Open(std::unique_ptr<Opened>& own);
+
+  std::atomic<Opened*> opened_ = nullptr;
+  rocksdb::FileSystem& files_;
+  TableMemory& memory_;
+  const std::string path_;
+  const uint64_t size_;
+  const TableMemory::Age age_;
+  const uint64_t id_ = memory_.NewTableId();
+};
+
+}  // namespace underway::engine

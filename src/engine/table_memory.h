@@ -1,0 +1,76 @@
+// What lookups keep of their tables: open files, indexes, filters and a few data blocks. All of it
+// is charged to RocksDB's cache of blocks. Thread-safe.
+//
+// Every lookup needs indexes and filters, so those stay for as long as their table, within a share
+// of the cache. Past that share they come and go like any block.
+#pragma once
+
+#include <rocksdb/cache.h>
+
+#include <atomic>
+#include <memory>
+#include <string_view>
+
+#include "engine/block_cache.h"
+
+namespace underway::engine {
+
+// Bytes that stay valid while it lives.
+class HeldBlock {
+ public:
+  HeldBlock() = default;
+  explicit HeldBlock(size_t size);  // With any contents, and in no cache.
+  HeldBlock(HeldBlock&& other) noexcept { *this = std::move(other); }
+  HeldBlock& operator=(HeldBlock&& other) noexcept;
+  ~HeldBlock();
+
+  explicit operator bool() const { return memory_ != nullptr; }
+  char* data() const { return memory_ + kHeaderBytes; }
+  std::string_view view() const;
+  // Has `slice` show this part of it, and hold it.
+  void Pin(std::string_view part, rocksdb::PinnableSlice& slice) &&;
+
+ private:
+  friend class TableMemory;
+  static constexpr size_t kHeaderBytes = sizeof(size_t);  // The size.
+  static void Release(void* cache, void* handle_or_memory);
+
+  char* memory_ = nullptr;
+  rocksdb::Cache* cache_ = nullptr;  // It owns the memory, if any does.
+  rocksdb::Cache::Handle* handle_ = nullptr;
+};
+
+class TableMemory {
+ public:
+  struct Key {
+    uint64_t table;
+    uint64_t offset;
+  };
+  // The oldest tables hold most keys and are asked least for their size, so they leave some room.
+  enum class Age : uint8_t { kYoung, kOldest };
+
+  TableMemory(std::shared_ptr<rocksdb::Cache> cache, int most_files);
+
+  uint64_t NewTableId() { return next_id_++; }
+  HeldBlock Find(Key key);
+  // Each may leave the block out.
+  void Add(Key key, HeldBlock& block);
+  void AddData(Key key, HeldBlock& block);
+
+  // Whether there is room to hold this much until it is given back.
+  bool Reserve(Age age, int64_t bytes, int files = 0);
+  void GiveBack(int64_t bytes, int files = 0);
+
+ private:
+  void Insert(Key key, HeldBlock& block, rocksdb::Cache::Priority priority);
+
+  const std::shared_ptr<rocksdb::Cache> cache_;
+  const int64_t most_bytes_;
+  const int most_files_;
+  std::atomic<uint64_t> next_id_;
+  std::atomic<int64_t> bytes_ = 0;
+  std::atomic<int> files_ = 0;
+  DataBlockChoice choice_;
+};
+
+}  // namespace underway::engine
