@@ -34,7 +34,7 @@ endif()
 # libraries are linked statically.
 add_library(libraries INTERFACE)
 foreach(name rocksdb snappy lz4 zstd bz2 z gflags bson-static-1.0 bidgcc000 pcre2-8 pcre2-32
-        icui18n icuuc icudata
+        icui18n icuuc icudata stemmer
         xxhash absl_raw_hash_set absl_hash absl_city absl_low_level_hash absl_time absl_time_zone
         absl_civil_time absl_strings absl_strings_internal absl_int128 absl_base
         absl_raw_logging_internal absl_spinlock_wait absl_throw_delegate)
@@ -71,7 +71,13 @@ module(catalog collation)
 module(effect catalog)
 module(event effect update)
 module(coordinator effect)
-module(index catalog filter)
+module(text expr)
+# The library cannot tell its own version, on which the keys of text indexes depend.
+execute_process(COMMAND dpkg-query -W -f "\${source:Upstream-Version}" libstemmer-dev
+                OUTPUT_VARIABLE snowball COMMAND_ERROR_IS_FATAL ANY)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS /var/lib/dpkg/status)
+target_compile_definitions(uw_text PRIVATE SNOWBALL_VERSION="${snowball}")
+module(index catalog filter text)
 module(column bson)
 module(engine runtime)
 # See src/engine/upkeep_compressor.cc.

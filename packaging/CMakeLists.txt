@@ -1,5 +1,6 @@
 install(TARGETS underway)
 install(DIRECTORY ../docs/ DESTINATION share/doc/underway)
+install(FILES copyright DESTINATION share/doc/underway)
 install(FILES underway.conf DESTINATION share/doc/underway/examples)
 # The unit names its own binary: systemd would look in /usr/local/bin first.
 install(CODE "configure_file(${CMAKE_CURRENT_SOURCE_DIR}/underway.service.in

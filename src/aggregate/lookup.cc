@@ -14,6 +14,7 @@
 #include "expr/arena.h"
 #include "expr/expression.h"
 #include "expr/path.h"
+#include "expr/text_score.h"
 #include "filter/filter.h"
 
 namespace underway::aggregate {
@@ -40,7 +41,7 @@ std::vector<Probe> EqualitiesOf(View stages, const expr::Variables& variables) {
   std::vector<Probe> probes;
   const Value match = stages.empty() ? Value() : stages.front().value.AsView()["$match"];
   if (match.missing()) return probes;
-  const filter::Filter filter = filter::Filter::Parse(match.AsView(), variables);
+  const filter::Filter filter = filter::Filter::ParseQuery(match.AsView(), variables);
   for (const filter::Node& node : filter.root().conjuncts()) {
     if (node.op != filter::Op::kExpr) continue;
     for (auto& [path, value, below, equal, above] : node.compiled->expression->Comparisons()) {
@@ -193,6 +194,7 @@ class Lookup : public Stage {
     const Resolved view = ResolveView(snapshot.catalog(), ns, {});
     const store::CollectionView* collection = snapshot.Find(view.ns);
     view_budget_ = collection != nullptr ? collection->count() : 0;
+    if (stages_.bytes().find("$text") != std::string_view::npos) view_budget_ = INT64_MAX;
     if (IsRepeatable(view.stages)) return;
     repeatable_ = false;
     view_budget_ = INT64_MAX;
@@ -222,6 +224,7 @@ class Lookup : public Stage {
 
   Environment Inner() const {
     Environment inner = environment_;
+    inner.variables = expr::WithScores(inner.variables, false);
     if (!variables_.empty()) inner.variables = inner.variables.With(variables_);
     return inner;
   }

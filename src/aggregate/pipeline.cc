@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "bson/builder.h"
 #include "expr/arena.h"
+#include "expr/text_score.h"
 #include "filter/filter.h"
 #include "store/snapshot.h"
 
@@ -75,6 +76,7 @@ class Chain : public Nested {
                        .hint = hint_,
                        .sort_options = environment_.sort_options,
                        .join_paths = join_paths,
+                       .with_scores = scored_,
                        .collator = environment_.variables.collator()};
     TakeOverFiltersAndSort(query);
     TakeOverWindow(query);
@@ -96,13 +98,14 @@ class Chain : public Nested {
   }
 
   std::optional<View> Next(Operation& op) override {
-    const std::optional<View> document = last_->Next(op);
+    std::optional<View> document = last_->Next(op);
+    if (document && scored_) document = expr::DropScore(*document, unscored_);
     if (document) expr::CheckSize(document->bytes().size(), max_result_bytes_);
     return document;
   }
 
   size_t Park() override {
-    size_t bytes = bytes_.bytes().size() + source_->Park();
+    size_t bytes = bytes_.bytes().size() + unscored_.size() + source_->Park();
     for (const StagePtr& stage : stages_) bytes += stage->Park();
     return bytes;
   }
@@ -144,7 +147,7 @@ class Chain : public Nested {
       for (const View match : matches) all.Push(match);
       spec = filter_bytes_ = all.Close().Finish();
     }
-    filter_ = filter::Filter::Parse(spec, environment_.variables);
+    filter_ = filter::Filter::ParseQuery(spec, environment_.variables);
   }
 
   void TakeOverWindow(query::Query& query) {
@@ -185,6 +188,8 @@ class Chain : public Nested {
   size_t taken_ = 0;  // how many of specs_ the plan carries out
   std::string ns_;
   Environment environment_;
+  const bool scored_ = expr::HasScores(environment_.variables);
+  std::string unscored_;  // the last result
   size_t max_result_bytes_;
   MemoryCharge memory_;
 
@@ -205,6 +210,21 @@ Environment Outermost(std::shared_ptr<const store::Snapshot> snapshot, const Opt
           .sort_options = options.sort_options};
 }
 
+// Whether a leading $match has $text, and a later stage may read its scores.
+bool NeedsScores(View stages, const expr::Variables& variables) {
+  if (!expr::MayReadScore(stages)) return false;
+  bool text = false;
+  for (const auto& [position, stage] : stages) {
+    const auto [name, spec] = stage.is(bson::Type::kDocument) ? stage.AsView().front() : Element();
+    if (name == "$sort") continue;
+    if (name != "$match") break;
+    // The plan runs these before there is a score.
+    text |=
+        filter::Filter::ParseQuery(ParseMatch(spec), expr::WithScores(variables, false)).has_text();
+  }
+  return text;
+}
+
 std::unique_ptr<Chain> OpenChain(std::string ns, View stages, Environment environment, Value hint,
                                  std::span<const std::string> join_paths = {}) {
   if (const catalog::Catalog& catalog = environment.snapshot->catalog(); catalog.views.Find(ns)) {
@@ -212,6 +232,8 @@ std::unique_ptr<Chain> OpenChain(std::string ns, View stages, Environment enviro
     return OpenChain(std::move(resolved.ns), resolved.stages, std::move(environment), hint,
                      join_paths);
   }
+  environment.variables =
+      expr::WithScores(environment.variables, NeedsScores(stages, environment.variables));
   auto chain = std::make_unique<Chain>(stages, std::move(environment));
   chain->ReadCollection(std::move(ns), hint, join_paths);
   return chain;

@@ -153,7 +153,7 @@ class Pusher {
     for (const Element& stage : stages) {
       Step step{stage};
       if (open && late && stage.name == "$match") {
-        filter::Filter::Parse(ParseMatch(stage.value), variables_);  // Checks it as a whole.
+        ParseLateMatch(stage.value, variables_);  // Checks it as a whole.
         step.divided = true;
         Divide(stage.value.AsView(), step.conditions);
       }

@@ -7,6 +7,7 @@
 #include "aggregate/shorthands.h"
 #include "aggregate/stage.h"
 #include "bson/builder.h"
+#include "expr/text_score.h"
 
 namespace underway::aggregate {
 namespace {
@@ -54,6 +55,26 @@ void MoveSortAheadOfJoins(std::vector<Element>& stages, const expr::Variables& v
     std::rotate(first, sort, sort + 1);
 }
 
+// A sort by a field that was just set to the score becomes a sort by the score, ahead of that
+// stage, so that a plan reads only the best documents. `order` gets the bytes of the new sort.
+void MoveSortByScoreAhead(std::vector<Element>& stages, const expr::Variables& variables,
+                          bson::Document& order) {
+  const auto first =
+      std::ranges::find_if(stages, [](const Element& each) { return each.name != "$match"; });
+  if (stages.end() - first < 2 || first[1].name != "$sort") return;
+  if (first->name != "$addFields" && first->name != "$set" && first->name != "$project") return;
+  const auto projection = project::Projection::ForStage(first->name, first->value, variables);
+  bson::Builder earlier;
+  for (const auto& [path, direction] : ParseSort(first[1].value)) {
+    const bool score = path == expr::kScoreField ||
+                       (path.find('.') == path.npos && expr::IsScore(first->value.AsView()[path]));
+    if (!score && !projection->Preserves(path.substr(0, path.find('.')))) return;
+    earlier.Add(score ? expr::kScoreField : path, direction);
+  }
+  order = earlier.Finish();
+  first[1] = std::exchange(*first, {"$sort", order.view().AsDocument()});
+}
+
 void MovePagesAhead(std::vector<Element>& stages, const expr::Variables& variables) {
   auto run = stages.begin();  // where the latest one-to-one stages begin
   for (auto stage = stages.begin(); stage != stages.end(); ++stage) {
@@ -71,9 +92,12 @@ void MovePagesAhead(std::vector<Element>& stages, const expr::Variables& variabl
 bson::Document Rewrite(View stages, const expr::Variables& variables) {
   bson::Document rewritten = ExpandShorthands(stages, variables);
   if (HasLateMatch(rewritten)) rewritten = PushConditionsDown(rewritten, variables);
-  if (std::ranges::none_of(rewritten, IsJoin)) return rewritten;
+  const bool scored = expr::HasScores(variables);
+  if (!scored && std::ranges::none_of(rewritten, IsJoin)) return rewritten;
   std::vector<Element> list;
   for (const Element& stage : rewritten) list.push_back(stage);
+  bson::Document order;
+  if (scored) MoveSortByScoreAhead(list, variables, order);
   MoveSortAheadOfJoins(list, variables);
   MovePagesAhead(list, variables);
   bson::Builder out;

@@ -191,7 +191,7 @@ std::optional<Accumulation> ParseSelection(const bson::Element& call,
   if (kind == "$top" || kind == "$bottom") {
     const View options = counted ? OptionsOf(call, {"sortBy", "output", "n"})
                                  : OptionsOf(call, {"sortBy", "output"});
-    const View order = ParseSort(options["sortBy"]);
+    const bson::Document order = ResolveSort(options["sortBy"], variables);
     const bson::Document input = bson::Builder()
                                      .Add("by", SortedFields(order).view())
                                      .Add("output", options["output"])

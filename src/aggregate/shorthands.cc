@@ -11,6 +11,7 @@
 #include "bson/fields.h"
 #include "collation/collator.h"
 #include "expr/arena.h"
+#include "expr/text_score.h"
 
 namespace underway::aggregate {
 namespace {
@@ -90,7 +91,7 @@ void AddBucket(Builder& out, const Element& stage, const expr::Variables& variab
   out.Close().Close().Close().Close().AddAll(BucketOutputsOf(options)).Close();
 }
 
-void AddWindowFields(Builder& out, Value spec) {
+void AddWindowFields(Builder& out, Value spec, const expr::Variables& variables) {
   const View options = OptionsOf({"$setWindowFields", spec}, {"output"}, {"partitionBy", "sortBy"});
   const Value partition = options["partitionBy"];
   const std::string_view field = IsFieldPath(partition) ? partition.AsString().substr(1) : "";
@@ -99,11 +100,15 @@ void AddWindowFields(Builder& out, Value spec) {
     expr::ParseFieldPath(field);
     order.Add(field, 1);
   }
-  for (const Element& key : options["sortBy"].missing() ? View() : ParseSort(options["sortBy"])) {
+  const Value given = options["sortBy"];
+  const bson::Document sort_by = given.missing() ? bson::Document() : ResolveSort(given, variables);
+  for (const Element& key : sort_by) {
     if (key.name != field) order.Add(key);
   }
   if (const bson::Document sort = order.Finish(); !sort.empty()) out.Add("$sort", sort.view());
-  out.Add("$setWindowFields", spec);
+  out.Open("$setWindowFields").Add("partitionBy", partition).Add("output", options["output"]);
+  if (!given.missing()) out.Add("sortBy", sort_by.view());
+  out.Close();
 }
 
 void AddPartitionOfFill(Builder& windows, View options) {
@@ -118,7 +123,7 @@ void AddPartitionOfFill(Builder& windows, View options) {
   windows.Close();
 }
 
-void AddFill(Builder& out, const Element& stage) {
+void AddFill(Builder& out, const Element& stage, const expr::Variables& variables) {
   const View options = OptionsOf(stage, {"output"}, {"partitionBy", "partitionByFields", "sortBy"});
   Builder by_method, by_value;
   for (const Element& output : ToDocument(Field(options, "output"))) {
@@ -144,7 +149,7 @@ void AddFill(Builder& out, const Element& stage) {
   AddPartitionOfFill(windows, options);
   if (const bson::Document outputs = by_method.Finish(); !outputs.empty()) {
     windows.Add("sortBy", options["sortBy"]).Add("output", outputs.view());
-    AddWindowFields(out, windows.Finish().view().AsDocument());
+    AddWindowFields(out, windows.Finish().view().AsDocument(), variables);
   }
   if (const bson::Document values = by_value.Finish(); !values.empty())
     out.Add("$addFields", values.view());
@@ -164,9 +169,11 @@ bson::Document ExpandShorthands(View stages, const expr::Variables& variables) {
     } else if (stage.name == "$bucket") {
       AddBucket(out, stage, variables);
     } else if (stage.name == "$setWindowFields") {
-      AddWindowFields(out, stage.value);
+      AddWindowFields(out, stage.value, variables);
     } else if (stage.name == "$fill") {
-      AddFill(out, stage);
+      AddFill(out, stage, variables);
+    } else if (stage.name == "$sort" && expr::HasScores(variables)) {
+      out.Add(stage.name, ResolveSort(stage.value, variables).view());
     } else {
       out.Add(stage);
     }

@@ -6,6 +6,7 @@
 #include "bson/fields.h"
 #include "expr/field_picker.h"
 #include "expr/number.h"
+#include "expr/text_score.h"
 #include "filter/filter.h"
 #include "project/projection.h"
 #include "query/sort.h"
@@ -41,13 +42,17 @@ class Match : public Stage {
 
 class Reshape : public Stage {
  public:
-  explicit Reshape(project::Projection projection) : projection_(std::move(projection)) {}
+  Reshape(project::Projection projection, bool scored)
+      : projection_(std::move(projection)), scored_(scored) {}
 
   std::optional<View> Next(Operation& op) override {
     Release();
     const std::optional<View> document = input().Next(op);
     if (!document) return std::nullopt;
     result_ = projection_.Apply(*document, &op);
+    if (scored_ && !projection_.KeepsOthers()) {
+      result_ = expr::WithNested(*result_, {&expr::kScoreField, 1}, (*document)[expr::kScoreField]);
+    }
     Copied(document->bytes().size());
     memory_.Set(result_->bytes().size());
     op.Tick(std::ssize(result_->bytes()) / kBytesPerTick);
@@ -59,7 +64,10 @@ class Reshape : public Stage {
     memory_.Set(0);
   }
 
-  bool AddFields(expr::FieldSet& fields) const override { return projection_.AddFields(fields); }
+  bool AddFields(expr::FieldSet& fields) const override {
+    if (scored_) fields.AddPath(expr::kScoreField);
+    return projection_.AddFields(fields);
+  }
   bool CopiesDocuments() const override { return projection_.KeepsOthers(); }
   size_t Park() override { return memory_.bytes(); }
 
@@ -67,6 +75,7 @@ class Reshape : public Stage {
   static constexpr int64_t kBytesPerTick = 64 << 10;
 
   project::Projection projection_;
+  bool scored_;  // A score outlasts any change of its document.
   std::optional<bson::Document> result_;
 };
 
@@ -189,6 +198,20 @@ View ParseSort(Value spec) {
   return spec.AsView();
 }
 
+filter::Filter ParseLateMatch(Value spec, const expr::Variables& variables) {
+  filter::Filter filter = filter::Filter::ParseQuery(ParseMatch(spec), variables);
+  if (filter.has_text())
+    Fail(Code{17313}, "$match with $text is only allowed as the first pipeline stage");
+  return filter;
+}
+
+bson::Document ResolveSort(Value spec, const expr::Variables& variables) {
+  const View given = spec.is(Type::kDocument) ? spec.AsView() : ParseSort(spec);
+  bson::Document order = expr::ResolveScoreOrder(given, expr::HasScores(variables));
+  ParseSort(order.view().AsDocument());
+  return order;
+}
+
 int64_t ParseSkip(Value spec) { return ParseCount("$skip", spec, 5107200); }
 
 int64_t ParseLimit(Value spec) {
@@ -203,7 +226,7 @@ StagePtr ParseStage(const bson::Element& stage, int64_t limit, const Environment
   const auto& [name, spec] = stage;
   if (name == "$group") return MakeGroup(spec, environment);
   if (name == "$match") {
-    return std::make_unique<Match>(filter::Filter::Parse(ParseMatch(spec), environment.variables));
+    return std::make_unique<Match>(ParseLateMatch(spec, environment.variables));
   }
   if (name == "$sort") return std::make_unique<Sort>(ParseSort(spec), limit, environment);
   if (name == "$skip") return std::make_unique<Window>(ParseSkip(spec), INT64_MAX);
@@ -220,7 +243,7 @@ StagePtr ParseStage(const bson::Element& stage, int64_t limit, const Environment
   if (name == "$sample") return MakeSample(stage, environment);
   auto projection = project::Projection::ForStage(name, spec, environment.variables);
   if (!projection) Fail(Code{40324}, "the stage '{}' is unknown or not supported here", name);
-  return std::make_unique<Reshape>(std::move(*projection));
+  return std::make_unique<Reshape>(std::move(*projection), expr::HasScores(environment.variables));
 }
 
 }  // namespace underway::aggregate

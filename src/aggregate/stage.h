@@ -74,6 +74,10 @@ bson::View ParseMatch(bson::Value spec);
 bson::View ParseSort(bson::Value spec);
 int64_t ParseSkip(bson::Value spec);
 int64_t ParseLimit(bson::Value spec);
+// For a $match that no plan takes over.
+filter::Filter ParseLateMatch(bson::Value spec, const expr::Variables& variables);
+// As ParseSort, for an order that may have $meta.
+bson::Document ResolveSort(bson::Value spec, const expr::Variables& variables);
 
 // Drops all other fields. Borrows `fields`.
 StagePtr MakeTrim(const expr::FieldSet& fields);

@@ -1,6 +1,9 @@
 #include "catalog/admission.h"
 
 #include <algorithm>
+#include <span>
+
+#include "bson/compare.h"
 
 namespace underway::catalog {
 namespace {
@@ -43,6 +46,23 @@ void Check(const Collection& collection, const ReplaceIndex& change) {
   }
 }
 
+// $text names no index, so a collection has one text index at most, and perhaps its successor.
+void CheckOnlyText(const IndexSpec& spec, const IndexSpec& other, bool replaces) {
+  if (spec.text.empty() || other.text.empty()) return;
+  const bool same_key = bson::Compare(spec.key, other.key) == 0;
+  if (spec.name == other.name && (replaces || !same_key || spec.text == other.text)) return;
+  Fail(same_key ? Code::kIndexOptionsConflict : Code::kCannotCreateIndex,
+       "a collection may have only one text index, and has '{}'", other.name);
+}
+
+void CheckOnlyText(const Collection* collection, std::span<const IndexSpec> specs, bool replaces) {
+  for (size_t i = 0; i < specs.size(); ++i) {
+    for (const IndexSpec& earlier : specs.first(i)) CheckOnlyText(specs[i], earlier, replaces);
+    if (collection == nullptr) continue;
+    for (const Index& index : collection->indexes) CheckOnlyText(specs[i], index.spec, replaces);
+  }
+}
+
 void CheckNewName(std::string_view ns) {
   if (ns.starts_with("config.") || ns.starts_with("local.")) {
     Fail(Code::kInvalidNamespace,
@@ -73,7 +93,13 @@ void Admit(const Catalog& catalog, const Change& change) {
                       std::is_same_v<Kind, ReplaceIndex>) {
           if (catalog.Find(kind.ns) == nullptr) CheckNewName(kind.ns);
         }
+        if constexpr (std::is_same_v<Kind, StartBuild>) {
+          CheckOnlyText(catalog.Find(kind.ns), kind.specs, /*replaces=*/false);
+        }
         if constexpr (std::is_same_v<Kind, RenameCollection>) CheckNewName(kind.to);
+        if constexpr (std::is_same_v<Kind, ReplaceIndex>) {
+          CheckOnlyText(catalog.Find(kind.ns), {&kind.spec, 1}, /*replaces=*/true);
+        }
         if constexpr (std::is_same_v<Kind, SetView>) {
           CheckNewName(kind.ns);
           CheckRoomForDefinition(catalog, kind.ns, kind.definition);

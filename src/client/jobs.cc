@@ -7,6 +7,7 @@
 #include "bson/fields.h"
 #include "collation/spec.h"
 #include "index/spec.h"
+#include "index/text_spec.h"
 
 namespace underway::client {
 namespace {
@@ -72,12 +73,18 @@ bool SameCollation(Client& client, const Namespace& ns, bson::View stored, bson:
   return collation::Parse(CollationOf(stored)) == collation::Parse(CollationOf(wanted));
 }
 
-bool SameOptions(Client& client, const Namespace& ns, bson::View a, bson::View b) {
+bool SameOptions(Client& client, const Namespace& ns, bson::View a, bson::View wanted) {
+  const bool text = index::IsTextKey(ToDocument(bson::Field(wanted, "key")));
+  const bson::Document b =
+      text ? index::Describe(index::ParseSpec(wanted, true)) : bson::Document(wanted);
   const auto same_value = [&](const char* name) { return bson::Compare(a[name], b[name]) == 0; };
   const auto same_flag = [&](const char* name) { return IsTruthy(a[name]) == IsTruthy(b[name]); };
+  if (text && !std::ranges::all_of(std::array{"weights", "default_language", "language_override"},
+                                   same_value))
+    return false;
   return same_value("key") && same_value("expireAfterSeconds") && same_flag("unique") &&
          same_flag("sparse") && same_flag("hidden") && SameFilter(a, b) &&
-         SameCollation(client, ns, a, b);
+         (text || SameCollation(client, ns, a, b));
 }
 
 // createIndexes is content with an index that a replacement is about to take away.

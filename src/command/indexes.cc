@@ -42,6 +42,7 @@ std::vector<catalog::IndexSpec> ParseSpecs(const Call& call, const collation::Co
     specs.push_back(index::ParseSpec(
         ToDocument(definition), call.arguments().Flag("ignoreUnknownIndexOptions"), inherited));
     const catalog::IndexSpec& spec = specs.back();
+    if (!spec.text.empty()) RequireSetVersion7(call, "a text index");
     // The catalog takes any index with this key for the one that every collection has.
     if (!index::SameKeyPattern(spec.key, IdIndexDefinition()["key"].AsView())) continue;
     if (spec.collator != inherited) {

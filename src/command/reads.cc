@@ -12,6 +12,7 @@
 #include "command/views.h"
 #include "expr/arena.h"
 #include "store/snapshot.h"
+#include "expr/text_score.h"
 
 namespace underway::command {
 namespace {
@@ -66,7 +67,7 @@ bson::Document DistinctValues(Call& call) {
   }
   call.op().Tick(call.request().body.bytes().size() / kQueryBytesPerTick);
   const auto filter =
-      filter::Filter::Parse(arguments.Document("query"), expr::Variables().Collated(collator));
+      filter::Filter::ParseQuery(arguments.Document("query"), expr::Variables().Collated(collator));
   return query::Distinct(call.snapshot(), ns, ToString(arguments["key"]),
                          {.filter = &filter, .hint = arguments.Hint(), .collator = collator},
                          call.op());
@@ -112,7 +113,7 @@ OpenQuery::OpenQuery(Call& call, const Request& request, const Arguments& argume
   Keep({&filter, &sort, &projection});
   const auto variables = expr::Variables::FromLet(request.arguments.Document("let"), WallMillis(),
                                                   CollatorOf(call, arguments, ns));
-  filter_ = filter::Filter::Parse(filter, variables);
+  filter_ = filter::Filter::ParseQuery(filter, variables);
   query::Query query{
       .filter = &filter_,
       .sort = sort,
@@ -122,7 +123,9 @@ OpenQuery::OpenQuery(Call& call, const Request& request, const Arguments& argume
       .sort_options = call.service().SortOptions(arguments.Flag("allowDiskUse", true)),
       .collator = variables.collator()};
   if (!projection.empty()) {
-    projection_ = project::Projection::ForFind(projection, &filter_, variables);
+    query.with_scores = filter_.has_text() && expr::MayReadScore(projection);
+    projection_ = project::Projection::ForFind(projection, &filter_,
+                                               expr::WithScores(variables, query.with_scores));
     if (!projection_->AddFields(fields_)) query.fields = &fields_;
   } else if (request.command->name == "count") {
     query.fields = &fields_;

@@ -10,7 +10,9 @@
 #include "command/service.h"
 #include "command/transactions.h"
 #include "command/users.h"
+#include "expr/text_score.h"
 #include "member/member.h"
+#include "query/text_match.h"
 #include "store/store.h"
 #include "write/blocks.h"
 #include "write/transactions.h"
@@ -264,6 +266,12 @@ struct Projected {
   std::optional<Error> error;
 };
 
+double ScoreOf(const Call& call, const filter::Filter& filter, bson::View image) {
+  const auto snapshot = call.member().store().Current();
+  return query::TextMatch(filter, snapshot->catalog().Find(call.request().Namespace()))
+      .Score(image);
+}
+
 // Without an image it only checks the projection.
 Projected TryProjection(const Call& call, int64_t now_millis,
                         const std::optional<bson::Document>& image, Operation& op) {
@@ -277,14 +285,19 @@ Projected TryProjection(const Call& call, int64_t now_millis,
                                                     call.request().Namespace()));
     const auto variables =
         expr::Variables::FromLet(arguments.Document("let"), now_millis, collator);
-    const auto filter = filter::Filter::Parse(arguments.Document("query"), variables);
+    const auto filter = filter::Filter::ParseQuery(arguments.Document("query"), variables);
+    const bson::View fields = arguments.Document("fields");
+    const bool scored = filter.has_text() && expr::MayReadScore(fields);
     const auto projection =
-        project::Projection::ForFind(arguments.Document("fields"), &filter, variables);
+        project::Projection::ForFind(fields, &filter, expr::WithScores(variables, scored));
     // In the new document, the filter may match another element, or none.
     if (projection.IsPositional() && arguments.Flag("new")) {
       Fail(Code::kBadValue, "cannot use a positional projection and return the new document");
     }
-    return {image ? Project(projection, *image, op) : bson::Document()};
+    if (!image) return {};
+    std::string buffer;
+    const double score = scored ? ScoreOf(call, filter, *image) : 0;
+    return {Project(projection, expr::AddScore(*image, score, buffer), op)};
   } catch (const Error& error) {
     return {.error = error};
   }

@@ -8,6 +8,7 @@
 #include "expr/function.h"
 #include "expr/node.h"
 #include "expr/path.h"
+#include "expr/text_score.h"
 
 namespace underway::expr {
 namespace {
@@ -36,6 +37,12 @@ Value MakeDocument(const Call& call) {
   return document.FinishDocument();
 }
 
+Value WithoutScore(const Call& call) {
+  std::string buffer;
+  return call.arena().Copy(DropScore(call[0].AsView(), buffer).AsDocument());
+}
+
+constexpr Function kWithoutScore{"$$ROOT", WithoutScore};
 constexpr Function kArrayLiteral{"an array", MakeArray};
 constexpr Function kDocumentLiteral{"a document", MakeDocument};
 
@@ -166,7 +173,9 @@ class Parser {
     if (spec.AsView().Count() != 1) {
       Fail(Code{15983}, "the expression {} must be the only field of its document", name);
     }
-    return ParseOperator(name, argument);
+    if (!IsScore(spec)) return ParseOperator(name, argument);
+    if (!HasScores(variables_)) FailWithoutScores();
+    return ResolveRoot({kScoreField});
   }
 
   NodePtr ParseReference(std::string_view text) {
@@ -185,7 +194,7 @@ class Parser {
     for (const Binding& binding : std::views::reverse(scope_)) {
       if (binding.name == name) return std::make_unique<PathNode>(nullptr, binding.slot, path);
     }
-    if (name == "CURRENT" || name == "ROOT") return std::make_unique<PathNode>(nullptr, 0, path);
+    if (name == "CURRENT" || name == "ROOT") return ResolveRoot(path);
     NodePtr value = ResolveConstant(name);
     if (path.empty()) return value;
     if (std::optional<Value> field = variables_.Find(name)) {
@@ -198,6 +207,14 @@ class Parser {
       if (part == path.end()) return std::make_unique<ConstantNode>(*field, variables_);
     }
     return std::make_unique<PathNode>(std::move(value), 0, path);
+  }
+
+  NodePtr ResolveRoot(const Path& path) {
+    NodePtr node = std::make_unique<PathNode>(nullptr, 0, path);
+    if (!path.empty() || !HasScores(variables_)) return node;
+    auto call = std::make_unique<CallNode>(kWithoutScore);
+    call->operands.push_back(std::move(node));
+    return call;
   }
 
   NodePtr ResolveConstant(std::string_view name) {

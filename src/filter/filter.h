@@ -28,13 +28,22 @@ class Undecided : public Error {
   explicit Undecided(const Error& error) : Error(error) {}
 };
 
+struct TextPlace {
+  bson::View operand;
+  // Its children hold wherever $text is the reason for a match, and with $text they make one.
+  Node beside;
+};
+
 class Filter {
  public:
   Filter() = default;  // matches every document
 
   // Throws on a malformed filter, and names any operator that is not supported.
   static Filter Parse(bson::View spec, const expr::Variables& variables = {});
-  // With a further condition, in the simple collation, which is tried before any $expr of `spec`.
+  // The same, and it may have $text. It can then test no document until WithText has replaced that.
+  static Filter ParseQuery(bson::View spec, const expr::Variables& variables = {});
+  // A query with a further condition, in the simple collation, which is tried before any $expr of
+  // `spec`.
   static Filter ParseGuarded(bson::View guard, bson::View spec, const expr::Variables& variables);
 
   // Throws only if a $expr fails, a regular expression exceeds its bound on work, or the current
@@ -48,7 +57,12 @@ class Filter {
 
   void AddFields(expr::FieldSet& fields) const;
 
+  bool has_text() const { return has_text_; }
+  TextPlace FindText() const;
+  Filter WithText(const Node& text) const;
+
  private:
+  bool has_text_ = false;
   bson::View spec_;
   Node root_;
   std::shared_ptr<const MemoryCharge> memory_;
@@ -57,6 +71,11 @@ class Filter {
 bool Matches(const Node& node, bson::View document, MatchDetails* details = nullptr);
 
 bool HasExpression(const Node& node);
+
+// $text is a kExpr with an operand.
+Node TextNode(bson::View operand);
+inline bool IsText(const Node& node) { return node.op == Op::kExpr && !node.operand.missing(); }
+bool HasText(const Node& node);
 
 // The position of the first child of a kOr that matches without failing.
 std::optional<size_t> FirstMatch(const Node& disjunction, bson::View document);

@@ -9,6 +9,7 @@
 #include "bson/fields.h"
 #include "collation/collator.h"
 #include "expr/path.h"
+#include "expr/text_score.h"
 #include "filter/clause_table.h"
 #include "filter/filter.h"
 #include "filter/json_schema.h"
@@ -47,9 +48,9 @@ constexpr std::array<Operator, 15> kOperators = {{
     {"$bitsAnyClear", Op::kBitsAnyClear, CompileBits},
 }};
 
-constexpr std::array<std::string_view, 11> kUnsupported = {
-    "$where",         "$text",   "$sampleRate",  "$near",        "$nearSphere", "$geoWithin",
-    "$geoIntersects", "$within", "$maxDistance", "$minDistance", "$geoNear"};
+constexpr std::array<std::string_view, 10> kUnsupported = {
+    "$where",         "$sampleRate", "$near",        "$nearSphere",  "$geoWithin",
+    "$geoIntersects", "$within",     "$maxDistance", "$minDistance", "$geoNear"};
 
 // Operators that stand where a path would.
 constexpr std::array<std::string_view, 10> kPathless = {
@@ -175,6 +176,8 @@ class Parser {
     return all.Finish();
   }
 
+  bool has_text() const { return has_text_; }
+
  private:
   // Plans, shapes and sets of fields copy a condition's whole path and what it compares with.
   static constexpr size_t kCopies = 3;
@@ -189,7 +192,8 @@ class Parser {
     const std::string_view name = element.name;
     if (name == "$and") return Clauses(Op::kAnd, element);
     if (name == "$or") return Clauses(Op::kOr, element);
-    if (name == "$nor") return Not(Clauses(Op::kOr, element));
+    if (name == "$nor") return Nor(element);
+    if (name == "$text") return Text(element.value);
     if (name == "$comment") return {};
     if (name == "$alwaysTrue" || name == "$alwaysFalse") {
       if (bson::ExactInteger(element.value) != 1) Fail(Code::kFailedToParse, "{} must be 1", name);
@@ -201,6 +205,22 @@ class Parser {
       Fail(Code::kBadValue, "$expr can only be applied to the top-level document");
     }
     return Expression(element.value);
+  }
+
+  Node Nor(const Element& element) const {
+    const bool had_text = has_text_;
+    Node node = Not(Clauses(Op::kOr, element));
+    if (has_text_ != had_text) Fail(Code::kBadValue, "$text is not allowed in $nor");
+    return node;
+  }
+
+  Node Text(Value operand) const {
+    if (variables_ == nullptr) {
+      Fail(Code::kBadValue, "$text can only be applied to the top-level document");
+    }
+    if (!operand.is(Type::kDocument)) Fail(Code::kBadValue, "$text takes a document");
+    if (std::exchange(has_text_, true)) Fail(Code::kBadValue, "a filter may have only one $text");
+    return TextNode(operand.AsView());
   }
 
   // A short $or becomes one of the filter's own, each of whose branches can have an index.
@@ -218,8 +238,12 @@ class Parser {
 
   // Plans treat it as they do any $expr that no index serves.
   Node Schema(const Element& element) const {
-    const auto test = [schema = std::make_shared<const JsonSchema>(element, memory_)](
-                          View document) { return schema->Accepts(document.AsDocument()); };
+    const auto test = [schema = std::make_shared<const JsonSchema>(element, memory_),
+                       scored =
+                           variables_ != nullptr && expr::HasScores(*variables_)](View document) {
+      std::string buffer;
+      return schema->Accepts((scored ? expr::DropScore(document, buffer) : document).AsDocument());
+    };
     return CompiledNode(Op::kExpr, {}, {.expression = expr::Expression::OfPredicate(test)});
   }
 
@@ -311,6 +335,7 @@ class Parser {
   const expr::Variables* variables_;
   MemoryCharge& memory_;
   size_t outer_path_bytes_;
+  mutable bool has_text_ = false;
 };
 
 // Only nodes that a collation can affect get it, so that the others keep every fast path.
@@ -347,6 +372,12 @@ bool TestsElement(View condition) {
 }
 
 Filter Filter::Parse(View spec, const expr::Variables& variables) {
+  Filter filter = ParseQuery(spec, variables);
+  if (filter.has_text_) Fail(Code::kBadValue, "$text is not allowed in this context");
+  return filter;
+}
+
+Filter Filter::ParseQuery(View spec, const expr::Variables& variables) {
   return ParseGuarded({}, spec, variables);
 }
 
@@ -354,7 +385,9 @@ Filter Filter::ParseGuarded(View guard, View spec, const expr::Variables& variab
   Filter filter;
   filter.spec_ = spec;
   MemoryCharge memory;
-  filter.root_ = Parser(&variables, memory).Document(spec);
+  const Parser parser(&variables, memory);
+  filter.root_ = parser.Document(spec);
+  filter.has_text_ = parser.has_text();
   if (variables.collator() != nullptr) Collate(filter.root_, variables.collator());
   AddClauseTables(filter.root_, variables.collator());
   if (!guard.empty()) {

@@ -5,10 +5,12 @@ namespace {
 
 // The rest of a definition is also in the key generator, and twice in a backup being made.
 constexpr size_t kOtherGrowth = 4;
+constexpr size_t kWeightsGrowth = 16;  // Each part of a weighted path is a node of a tree.
 
 size_t MemoryOf(const catalog::IndexSpec& spec) {
   return (spec.partial_filter ? spec.partial_filter->bytes().size() * kFilterGrowth : 0) +
-         (spec.name.size() + spec.key.bytes().size() + spec.listed_options.bytes().size()) *
+         (spec.name.size() + spec.key.bytes().size() + spec.listed_options.bytes().size() +
+          kWeightsGrowth * spec.text.bytes().size()) *
              kOtherGrowth;
 }
 

@@ -18,6 +18,8 @@
 #include "index/expansion.h"
 #include "index/hint.h"
 #include "index/spec.h"
+#include "index/text_spec.h"
+#include "text/definition.h"
 
 namespace underway::index {
 namespace {
@@ -129,6 +131,9 @@ KeyGenerator::KeyGenerator(const catalog::IndexSpec& spec)
   sparse_ = spec.sparse;
   if (spec.partial_filter) partial_ = PartialFilter::For(*spec.partial_filter, collator_);
   for (const KeyField& field : fields_) read_.AddPath(field.path);
+  if (spec.text.empty()) return;
+  text_ = std::make_shared<const text::Definition>(spec.text);
+  fields_.erase(std::ranges::find(fields_, kTermField, &KeyField::path) + 1, fields_.end());
 }
 
 size_t Keys::bytes() const {
@@ -139,8 +144,11 @@ size_t Keys::bytes() const {
 
 bool KeyGenerator::KeepsKeys(bson::View before, bson::View after) const {
   CHECK(!least_only_);
-  if (after.bytes().size() < kLeastComparedBytes || (partial_ && partial_->fields().whole_document))
+  if (partial_ && partial_->fields().whole_document) return false;
+  if (text_ ? text_->PassagesOf(before) != text_->PassagesOf(after)
+            : after.bytes().size() < kLeastComparedBytes) {
     return false;
+  }
   const auto filtered = [this](std::string_view name) {
     return partial_ && partial_->fields().names.contains(name);
   };
@@ -158,7 +166,7 @@ bool KeyGenerator::KeepsKeys(bson::View before, bson::View after) const {
       return field.head != a.name ||
              (!field.positional && SameAlong(a.value, b.value, filter::SplitPath(field.path).rest));
     };
-    return !filtered(a.name) && std::ranges::all_of(fields_, keeps);
+    return !text_ && !filtered(a.name) && std::ranges::all_of(fields_, keeps);
   };
   return std::ranges::equal(read(before), read(after), same);
 }
@@ -279,9 +287,10 @@ bool KeyGenerator::Generate(bson::View document, Keys& out, const Limits& limits
   out.spans_.clear();
   out.hint_.clear();
   out.combinations_ = 0;
-  out.multikey_ = 0;
+  out.multikey_ = out.own_hint_bytes_ = 0;
   out.unindexable_ = Unindexable::kNo;
   if (partial_ && !partial_->Matches(document)) return true;
+  if (text_) return GenerateText(document, out, limits);
   if (FindHeads(document, out.slots_) || !decodable()) return Expand(out, limits);
   Emit(out.slots_, out);
   if (!least_only_) WriteHint(out.slots_, out.hint_);

@@ -78,8 +78,12 @@ class Keys {
   // To be stored as the value of each of the document's entries (see index/hint.h). It is usually
   // empty, and can change while the keys stay the same.
   std::string_view hint() const { return hint_; }
+  // What follows that in the entry of key `i` alone. Its size is the same for every key.
+  std::string_view own_hint(size_t i) const {
+    return At({spans_[i].offset + spans_[i].size, own_hint_bytes_});
+  }
 
-  // Bit i is set if the path of field i met an array.
+  // Bit i is set if the path of field i met an array. The bits past those are in index/marks.h.
   uint32_t multikey() const { return multikey_; }
   Unindexable unindexable() const { return unindexable_; }
 
@@ -99,6 +103,7 @@ class Keys {
   std::vector<Slot> slots_;  // scratch
   size_t combinations_ = 0;
   uint32_t multikey_ = 0;
+  uint32_t own_hint_bytes_ = 0;  // After each key in `bytes_`.
   Unindexable unindexable_ = Unindexable::kNo;
 };
 
@@ -140,9 +145,10 @@ class KeyGenerator {
   // Whether its entries can stand for the indexed fields: see index/hint.h.
   bool decodable() const { return !dotted_ && collator_ == nullptr; }
   const collation::Collator* collator() const { return collator_; }
-  // Null unless it is a text index.
+  // Null unless it is a text index, whose fields() end with the term: see index/text_keys.h.
   const text::Definition* text() const { return text_.get(); }
   bool sparse() const { return sparse_; }
+  bool keeps_marks() const { return keeps_marks_; }
   // Null unless the index is partial.
   const PartialFilter* partial() const { return partial_.get(); }
 
@@ -160,8 +166,9 @@ class KeyGenerator {
   std::shared_ptr<const PartialFilter> partial_;
   std::shared_ptr<const text::Definition> text_;
   const collation::Collator* collator_;
-  expr::FieldSet read_;  // By `fields_`.
+  expr::FieldSet read_;  // By the fields of the key pattern.
   bool sparse_ = false;
+  bool keeps_marks_ = false;
   bool dotted_ = false;
   bool least_only_ = true;
 };

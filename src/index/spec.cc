@@ -17,6 +17,7 @@
 #include "filter/filter.h"
 #include "filter/path.h"
 #include "index/one_pass.h"
+#include "index/text_spec.h"
 
 namespace underway::index {
 namespace {
@@ -46,25 +47,16 @@ constexpr std::array<std::string_view, 11> kIgnoredOptions = {"v",
                                                               "coarsestIndexedLevel",
                                                               "finestIndexedLevel"};
 
-void CheckPath(std::string_view path) {
-  for (std::optional<std::string_view> rest = path; rest;) {
-    const auto [part, more] = filter::SplitPath(*rest);
-    if (part == "$**") Fail(Code::kCannotCreateIndex, "wildcard indexes ($**) are not supported");
-    const bool reference = part != path && expr::IsReferenceField(part);
-    if (part.empty() || (part.starts_with('$') && !reference)) {
-      Fail(Code::kCannotCreateIndex,
-           "cannot index '{}': a field name must not be empty or begin with '$'", path);
-    }
-    rest = more;
-  }
-}
-
 void CheckKeyPattern(bson::View pattern) {
   if (pattern.empty() || pattern.Count() > kMaxFields) {
     Fail(Code::kCannotCreateIndex, "an index key needs from 1 to {} fields", kMaxFields);
   }
   std::set<std::string_view> paths;
   for (const auto& [path, direction] : pattern) {
+    if (!paths.insert(path).second) {
+      Fail(Code::kCannotCreateIndex, "the index key names '{}' twice", path);
+    }
+    if (path == kTermField && IsTextKey(pattern)) continue;
     if (direction.is(Type::kString)) {
       Fail(Code::kCannotCreateIndex, "indexes of type '{}' are not supported",
            direction.AsString());
@@ -73,9 +65,6 @@ void CheckKeyPattern(bson::View pattern) {
       Fail(Code::kCannotCreateIndex, "the direction of '{}' must be a number other than 0", path);
     }
     CheckPath(path);
-    if (!paths.insert(path).second) {
-      Fail(Code::kCannotCreateIndex, "the index key names '{}' twice", path);
-    }
   }
 }
 
@@ -94,7 +83,9 @@ std::string DefaultName(bson::View pattern) {
   for (const auto& [path, direction] : pattern) {
     const std::optional<int64_t> whole = bson::ExactInteger(direction);
     name += fmt::format("{}{}_{}", name.empty() ? "" : "_", path,
-                        whole ? std::to_string(*whole) : bson::ToJson(direction));
+                        whole                         ? std::to_string(*whole)
+                        : direction.is(Type::kString) ? std::string(direction.AsString())
+                                                      : bson::ToJson(direction));
   }
   return name;
 }
@@ -168,6 +159,19 @@ std::string CanonicalForm(const filter::Node& node) {
 
 }  // namespace
 
+void CheckPath(std::string_view path) {
+  for (std::optional<std::string_view> rest = path; rest;) {
+    const auto [part, more] = filter::SplitPath(*rest);
+    if (part == "$**") Fail(Code::kCannotCreateIndex, "wildcard indexes ($**) are not supported");
+    const bool reference = part != path && expr::IsReferenceField(part);
+    if (part.empty() || (part.starts_with('$') && !reference)) {
+      Fail(Code::kCannotCreateIndex,
+           "cannot index '{}': a field name must not be empty or begin with '$'", path);
+    }
+    rest = more;
+  }
+}
+
 bool IsDescending(bson::Value direction) {
   if (direction.is(Type::kInt32)) return direction.AsInt32() < 0;
   return Compare(direction, bson::OwnedValue::Int32(0)) < 0;
@@ -192,14 +196,18 @@ catalog::IndexSpec ParseSpec(bson::View definition, bool ignore_unknown_options,
   if (definition["key"].missing()) {
     Fail(Code::kFailedToParse, "The 'key' field is a required property of an index specification");
   }
-  catalog::IndexSpec spec{.collator = inherited};
   bson::Builder listed;
+  const bson::View key = ToDocument(Field(definition, "key"));
+  const bool text = IsTextKey(key);
+  catalog::IndexSpec spec{.collator = text ? nullptr : inherited};
   for (const Element& option : definition) {
+    if (text && IsTextOption(option.name)) continue;
     if (SetOption(spec, option, listed) || ignore_unknown_options) continue;
     Fail(Code::kInvalidIndexSpecificationOption,
          "The field '{}' is not valid for an index specification", option.name);
   }
   spec.listed_options = listed.Finish();
+  if (IsTextKey(spec.key)) ParseTextOptions(definition, spec);
   CheckKeyPattern(spec.key);
   if (const bson::Value expiry = definition["expireAfterSeconds"]; !expiry.missing()) {
     spec.expire_after_seconds = ParseExpiry(expiry, spec.key, Code::kCannotCreateIndex);
@@ -207,7 +215,7 @@ catalog::IndexSpec ParseSpec(bson::View definition, bool ignore_unknown_options,
   if (spec.sparse && spec.partial_filter) {
     Fail(Code::kCannotCreateIndex, "cannot mix \"partialFilterExpression\" and \"sparse\" options");
   }
-  if (spec.name.empty()) spec.name = DefaultName(spec.key);
+  if (spec.name.empty()) spec.name = DefaultName(key);
   CheckName(spec.name);
   return spec;
 }
@@ -223,7 +231,7 @@ bson::Document Describe(const catalog::IndexSpec& spec) {
     out.Add("expireAfterSeconds", static_cast<int32_t>(*spec.expire_after_seconds));
   }
   if (spec.collator != nullptr) out.Add("collation", collation::SpecOf(spec.collator));
-  return out.AddAll(spec.listed_options).Finish();
+  return out.AddAll(spec.text).AddAll(spec.listed_options).Finish();
 }
 
 bson::Document DescribeIdIndex(const catalog::Collection& collection) {

@@ -24,6 +24,9 @@ int64_t ParseExpiry(bson::Value seconds, bson::View key, Code refusal);
 bson::Document Describe(const catalog::IndexSpec& spec);
 bson::Document DescribeIdIndex(const catalog::Collection& collection);
 
+// Throws unless an index may have this path.
+void CheckPath(std::string_view path);
+
 // Of the number that a key pattern or a sort order gives a field.
 bool IsDescending(bson::Value direction);
 

@@ -20,7 +20,7 @@ std::optional<std::vector<std::string>> Targets::Paths() const {
   for (const auto& function : functions) {
     if (!function) continue;
     const index::KeyGenerator* generator = function->generator();
-    if (generator == nullptr) return std::nullopt;
+    if (generator == nullptr || generator->text() != nullptr) return std::nullopt;
     for (const index::KeyField& field : generator->fields()) paths.emplace_back(field.path);
     if (generator->partial() != nullptr) AddPaths(generator->partial()->Parsed()->root(), others);
   }

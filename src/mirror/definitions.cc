@@ -39,7 +39,9 @@ bool SameFields(View a, View b, std::initializer_list<std::string_view> names) {
 
 bool SameEntries(View a, View b) {
   return IsTruthy(a["sparse"]) == IsTruthy(b["sparse"]) && CollatorOf(a) == CollatorOf(b) &&
-         SameFields(a, b, {"key", "partialFilterExpression", "weights", "wildcardProjection"});
+         SameFields(a, b,
+                    {"key", "partialFilterExpression", "weights", "default_language",
+                     "language_override", "wildcardProjection"});
 }
 
 // Whether collMod can do the rest.

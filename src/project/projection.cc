@@ -8,6 +8,7 @@
 #include "bson/builder.h"
 #include "bson/compare.h"
 #include "bson/fields.h"
+#include "expr/text_score.h"
 #include "project/shape.h"
 
 namespace underway::project {
@@ -19,6 +20,7 @@ class Transform {
   std::optional<expr::Expression> new_root;  // instead of the shape
   expr::Path positional;                     // the path before ".$", if any
   const filter::Filter* query = nullptr;
+  std::optional<filter::Filter> past_text;  // what is left of a query with $text
   MemoryCharge memory;
 
   // As Shape::Insert. The fields that a plan reads hold copies of the whole path.
@@ -66,7 +68,10 @@ class Parser {
   void Parse(View spec) {
     ParseFields(spec);
     if (dialect_ == Dialect::kAddFields) return;
-    result_.keep_others = !inclusion_.value_or(id_kept_ || (has_elem_match_ && !has_slice_));
+    result_.keep_others = !inclusion_.value_or(id_kept_ || (has_elem_match_ && !has_slice_) ||
+                                               (has_score_ && dialect_ == Dialect::kProject));
+    if (dialect_ == Dialect::kFind && expr::HasScores(variables_))
+      Insert({expr::kScoreField}, Drop());
     if (!result_.keep_others && !result_.shape.Has("_id")) Insert({"_id"}, Keep());
     if (has_elem_match_ && !result_.positional.empty()) {
       Fail(Code{31255}, "a projection cannot have both the positional operator and $elemMatch");
@@ -105,7 +110,9 @@ class Parser {
       if (!spec.empty() && is_field) return ParseFields(spec);
       if (dialect_ == Dialect::kFind && spec.Count() == 1 && ParseFindOperator(spec)) return;
     }
-    if (!adding) Decide(true, value.is(Type::kDocument) ? 31252 : 31310);
+    const bool score = expr::IsScore(value);  // It goes with fields that are kept or dropped.
+    has_score_ = has_score_ || score;
+    if (!adding && !score) Decide(true, value.is(Type::kDocument) ? 31252 : 31310);
     Insert(path_, expr::Expression::Parse(value, variables_));
   }
 
@@ -170,6 +177,7 @@ class Parser {
   bool id_kept_ = false;
   bool has_elem_match_ = false;
   bool has_slice_ = false;
+  bool has_score_ = false;
 };
 
 View StageDocument(std::string_view stage, Value spec, int code) {
@@ -221,7 +229,9 @@ bson::Document KeepMatchedElement(const Transform& transform, View document) {
 Projection Projection::ForFind(View spec, const filter::Filter* query,
                                const expr::Variables& variables) {
   auto result = std::make_shared<Transform>();
-  result->query = query;
+  result->query = query != nullptr && query->has_text()
+                      ? &result->past_text.emplace(query->WithText({}))
+                      : query;
   Parser(Dialect::kFind, variables, *result).Parse(spec);
   return Projection(std::move(result));
 }

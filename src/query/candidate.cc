@@ -295,8 +295,9 @@ std::shared_ptr<const MemoryCharge> Charged(const FieldBounds& bounds) {
 
 std::optional<Candidate> Fit(const Table& table, const Goal& goal, bool forced,
                              const Forgone& forgone) {
-  std::optional<Candidate> result(std::in_place);
-  Candidate& out = *result;
+  std::optional<Candidate> result;
+  if (table.index() != nullptr && table.index()->generator->text() != nullptr) return result;
+  Candidate& out = result.emplace();
   out.table = table;
   Binder binder(goal, forgone, out);
   binder.Bind(0);

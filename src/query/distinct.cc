@@ -16,6 +16,7 @@
 #include "query/find.h"
 #include "query/planner.h"
 #include "query/profiled.h"
+#include "query/text_plan.h"
 
 namespace underway::query {
 namespace {
@@ -136,7 +137,7 @@ bool ScanIsCheaper(const store::CollectionView& collection, std::string_view pat
                             Interval::Point(bson::Value::Null())};
   return std::ranges::any_of(collection.ReadyIndexes(), [&](const store::IndexView& index) {
     const Candidate reads{.table = Table::Index(index), .bounds = {shared}};
-    return reads.table.fields().front().path == path &&
+    return index.generator->text() == nullptr && reads.table.fields().front().path == path &&
            EstimatedCost(reads, goal, 0) > static_cast<double>(ScanCost(goal, 0));
   });
 }
@@ -151,6 +152,7 @@ bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::st
   query.fields = &fields;
   query.sort = {};
   query.any_order = true;
+  if (HasText(query)) return Distinct(*OpenTextPlan(snapshot, ns, query), path, op, query.collator);
   query.reducer = &collector;
   const std::shared_ptr<const Shape> shape = ShapeOf(query);
   std::optional<Profiled<Execution>> plan(std::in_place, ns, shape, snapshot, ns, query, path);

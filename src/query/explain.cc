@@ -94,7 +94,8 @@ Document DescribeSource(const Candidate& candidate, bson::View filter) {
 }
 
 Document DescribePlan(const Candidate& candidate, const Explanation& explanation) {
-  Document plan = DescribeSource(candidate, explanation.filter);
+  Document plan = explanation.source.empty() ? DescribeSource(candidate, explanation.filter)
+                                             : explanation.source;
   if (!explanation.sort.empty() && !candidate.ordered) {
     plan = Over(Stage("SORT").Add("sortPattern", explanation.sort), plan);
   } else if (candidate.reordered) {
@@ -122,8 +123,9 @@ void AddStats(Builder& out, const Explanation& explanation, const Document& winn
 
 Document Describe(const Explanation& explanation) {
   const std::span<const Candidate> candidates = explanation.candidates;
-  const Document winner =
-      candidates.empty() ? Stage("EOF").Finish() : DescribePlan(candidates.front(), explanation);
+  const Document winner = !explanation.source.empty() ? DescribePlan({}, explanation)
+                          : candidates.empty()        ? Stage("EOF").Finish()
+                                               : DescribePlan(candidates.front(), explanation);
   Builder out;
   out.Open("queryPlanner").Add("namespace", explanation.ns).Add("parsedQuery", explanation.filter);
   out.Add("winningPlan", winner.view()).OpenArray("rejectedPlans");

@@ -19,6 +19,7 @@ struct Explanation {
   int64_t skip = 0;
   int64_t limit = 0;
   std::span<const Candidate> candidates;  // the winner first; none if there is no collection
+  bson::Document source;                  // in their place, the stage of a plan that has none
   const Stats* stats = nullptr;           // if the plan has run
   Clock::duration elapsed{};
 };

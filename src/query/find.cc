@@ -7,6 +7,7 @@
 #include "query/index_lookup.h"
 #include "query/planner.h"
 #include "query/profiled.h"
+#include "query/text_plan.h"
 #include "query/usage.h"
 
 namespace underway::query {
@@ -54,6 +55,7 @@ class IdLookup : public Plan {
 
 std::unique_ptr<Plan> Open(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                            const Query& query) {
+  if (HasText(query)) return OpenTextPlan(std::move(snapshot), ns, query);
   const store::CollectionView* collection = snapshot->Find(ns);
   if (collection != nullptr && query.filter != nullptr) {
     if (IsIdEquality(query.filter->root()) && query.sort.empty() && !HasHint(query.hint) &&
@@ -73,10 +75,12 @@ int64_t Count(std::shared_ptr<const store::Snapshot> snapshot, std::string_view 
   const expr::FieldSet none;
   query.fields = &none;
   query.sort = {};
+  if (HasText(query)) return OpenTextPlan(std::move(snapshot), ns, query)->Count(op);
   return Profiled<Execution>(ns, ShapeOf(query), std::move(snapshot), ns, query).Count(op);
 }
 
 std::optional<std::string> IdKeyOf(const filter::Filter& filter) {
+  if (filter.has_text()) return std::nullopt;
   for (const filter::Node& node : filter.root().conjuncts()) {
     if (IsIdEquality(node)) return bson::Key(node.operand);
   }

@@ -13,6 +13,7 @@
 #include "bson/json.h"
 #include "collation/spec.h"
 #include "expr/utf8.h"
+#include "filter/filter.h"
 #include "index/spec.h"
 
 namespace underway::query {
@@ -84,7 +85,7 @@ void ForEachPart(const Node& node, absl::FunctionRef<void(const Node&)> visit) {
 }
 
 uint64_t Hash(const Node& node) {
-  const uint64_t own = Checksum(node.path, static_cast<uint64_t>(node.op));
+  const uint64_t own = Checksum(IsText(node) ? "$text" : node.path, static_cast<uint64_t>(node.op));
   if (node.children.empty() && node.op != Op::kExpr) return own;
   absl::InlinedVector<uint64_t, 8> children;
   ForEachPart(node, [&](const Node& child) { children.push_back(Hash(child)); });
@@ -95,6 +96,7 @@ uint64_t Hash(const Node& node) {
 
 // Without the braces around it.
 std::string Text(const Node& node) {
+  if (IsText(node)) return "$text: ?";
   std::set<std::string> children;
   ForEachPart(node, [&](const Node& child) { children.insert(Text(child)); });
   if (node.op == Op::kAnd) return fmt::to_string(fmt::join(children, ", "));
@@ -178,6 +180,7 @@ std::string DescribeShape(const Node& filter, bson::View sort) {
 }
 
 std::vector<Advice> Advise(const Node& filter, bson::View sort) {
+  if (HasText(filter)) return {};
   Paths paths;
   paths.Add(filter);
   const auto conjuncts = filter.conjuncts();

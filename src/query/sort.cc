@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "bson/fields.h"
 #include "expr/path.h"
+#include "expr/text_score.h"
 #include "filter/path.h"
 #include "index/spec.h"
 #include "query/spill.h"
@@ -32,9 +33,7 @@ void CheckSortOrder(bson::View order) {
     if (++count > index::kMaxFields) {
       Fail(Code::kBadValue, "a sort may have at most {} fields", index::kMaxFields);
     }
-    if (direction.is(bson::Type::kDocument) && direction.AsView().front().name == "$meta") {
-      Fail(Code::kNotImplemented, "sorting by $meta is not supported");
-    }
+    if (expr::IsScore(direction)) expr::FailWithoutScores();
     const int64_t sign = bson::ExactInteger(direction).value_or(0);
     if (sign != 1 && sign != -1) {
       Fail(Code{direction.IsNumber() ? 15975 : 15974},

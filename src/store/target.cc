@@ -50,6 +50,12 @@ void Entries::Compose(Section section, std::string_view first, std::string_view 
   key_.append(second);
 }
 
+void Entries::Select(size_t i) const {
+  Compose(Section::kData, keys_[i], doc_key_.view());
+  const std::string_view own = keys_.own_hint(i);
+  CopyBytes(own_value_.data() + own_value_.size() - own.size(), own);
+}
+
 size_t Entries::bytes() const {
   if (size_ <= 1) return size_ * (key_.size() + kEntryOverheadBytes);
   return keys_.bytes() + size_ * (1 + doc_key_.size() + kEntryOverheadBytes);
@@ -102,6 +108,7 @@ void TargetFunction::FillIndex(const DocumentKey& key, Entries& out) {
     if (keys.size() > 1) out.doc_key_.assign(key.bytes());
     PutVarint(out.own_value_, key.bytes().size());
     out.own_value_.append(keys.hint());
+    if (!keys.empty()) out.own_value_.append(keys.own_hint(0));
   }
   out.value_ = out.own_value_.view();
 }

@@ -63,7 +63,7 @@ class Entries {
   Iterator begin() const { return {*this, 0}; }
   Iterator end() const { return {*this, size_}; }
   Entry operator[](size_t i) const {
-    if (size_ > 1) Compose(Section::kData, keys_[i], doc_key_.view());
+    if (size_ > 1) Select(i);
     return {key_.view(), value_};
   }
   size_t size() const { return size_; }
@@ -83,11 +83,12 @@ class Entries {
   friend class TargetFunction;
 
   void Compose(Section section, std::string_view first, std::string_view second = {}) const;
+  void Select(size_t i) const;
 
   size_t size_ = 0;
   mutable ByteBuffer key_;
-  std::string_view value_;  // All entries share one.
-  ByteBuffer own_value_;
+  std::string_view value_;  // All entries share one, but for the end that Select sets.
+  mutable ByteBuffer own_value_;
   ByteBuffer doc_key_;  // If there are several entries.
   uint32_t multikey_ = 0;
   index::Keys keys_;

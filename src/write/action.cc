@@ -3,6 +3,7 @@
 #include "collation/spec.h"
 #include "expr/utf8.h"
 #include "query/find.h"
+#include "query/text_match.h"
 #include "update/stored.h"
 #include "update/timestamps.h"
 
@@ -12,6 +13,13 @@ namespace {
 
 // A message may quote a whole document, and a retryable request logs every one.
 constexpr size_t kMaxErrorMessageBytes = 4 << 10;
+
+filter::MatchDetails DetailsOf(const filter::Filter& filter, bson::View match) {
+  filter::MatchDetails details;
+  if (filter.Matches(match, &details)) return details;
+  for (const filter::Node& part : filter.root().conjuncts()) filter::Matches(part, match, &details);
+  return details;
+}
 
 }  // namespace
 
@@ -32,15 +40,18 @@ Action::Action(Verb verb, const Statement& statement, const expr::Variables& var
 std::optional<Proposal> Action::Evaluate(bson::View old, const Rules& rules) const {
   filter::MatchDetails details;
   const bool needs_details = update_ && update_->NeedsMatchDetails();
+  if (filter_.has_text()) {
+    if (!query::TextMatch(filter_, &rules.collection()).filter().Matches(old)) return {};
+    return EvaluateMatch(old, rules);
+  }
   if (!filter_.Matches(old, needs_details ? &details : nullptr)) return {};
   return Propose(old, details, rules);
 }
 
 Proposal Action::EvaluateMatch(bson::View old, const Rules& rules) const {
   filter::MatchDetails details;
-  if (update_ && update_->NeedsMatchDetails() && !filter_.Matches(old, &details)) {
-    for (const filter::Node& part : filter_.root().conjuncts())
-      filter::Matches(part, old, &details);
+  if (update_ && update_->NeedsMatchDetails()) {
+    details = filter_.has_text() ? DetailsOf(filter_.WithText({}), old) : DetailsOf(filter_, old);
   }
   return Propose(old, details, rules);
 }

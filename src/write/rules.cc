@@ -5,6 +5,7 @@
 
 #include "bson/builder.h"
 #include "bson/shell_text.h"
+#include "text/definition.h"
 #include "write/long_keys.h"
 
 namespace underway::write {
@@ -55,6 +56,7 @@ Rules::Rules(const catalog::Catalog& catalog, std::shared_ptr<const catalog::Col
     rules_.push_back({&index, index::KeyGenerator(index.spec)});
     for (const bson::Element& field : index.spec.key.view()) keyed_.AddPath(field.name);
     if (const auto* partial = rules_.back().generator.partial()) keyed_.Add(partial->fields());
+    if (const auto* text = rules_.back().generator.text()) text->AddFields(keyed_);
   };
   std::ranges::for_each(collection_->indexes, add);
   std::ranges::for_each(collection_->retired, add);  // Some member may still maintain them.

@@ -7,6 +7,7 @@
 #include "base/pages.h"
 #include "bson/fields.h"
 #include "bson/key.h"
+#include "expr/text_score.h"
 
 namespace underway::write {
 namespace {
@@ -34,6 +35,12 @@ constexpr size_t kHeldStepBytes = 1 << 20;
 
 uint16_t ShortHash(std::string_view id_key) { return static_cast<uint16_t>(Checksum(id_key)); }
 
+std::unique_ptr<const query::TextMatch> TextMatchOf(const Action& action, const Basis& basis) {
+  if (!action.filter().has_text()) return nullptr;
+  return std::make_unique<const query::TextMatch>(action.filter(),
+                                                  basis.snapshot->catalog().Find(basis.ns));
+}
+
 }  // namespace
 
 Selection::Selection(const Action& action, const Basis& basis, Services& services,
@@ -47,11 +54,13 @@ Selection::Selection(const Action& action, const Basis& basis, Services& service
       sorted_(!action.statement().sort.empty()),
       permit_(permit),
       planned_at_(basis.snapshot),
+      text_(TextMatchOf(action, basis)),
       checked_at_(basis.snapshot),
       feed_(services.sequencer, basis, [this](const Batch& batch) { return Disturbs(batch); }),
       following_(operation.deadline()) {
   if (sorted_) {
-    const bson::View sort = action.statement().sort;
+    const bson::Document order = expr::ResolveScoreOrder(action.statement().sort, text_ != nullptr);
+    const bson::View sort = order;
     if (sort.front().name != "$natural" || sort.Count() != 1) {
       plan_sort_.emplace(sort, action.collator());
       feed_sort_.emplace(sort, action.collator());
@@ -197,7 +206,7 @@ bool Selection::Matched(std::string_view id_key) const {
   const auto document = CheckedVersion(id_key, record);
   bool matched = false;
   // If the filter fails on it, the plan passes it by or fails too.
-  if (document) StatementErrorOf([&] { matched = action_.filter().Matches(*document); });
+  if (document) StatementErrorOf([&] { matched = filter().Matches(*document); });
   return matched;
 }
 
@@ -276,7 +285,7 @@ std::optional<Selection::Match> Selection::Evaluate(std::optional<bson::View> do
   if (!document) return std::nullopt;
   Operation::Current()->Tick();
   try {
-    if (!action_.filter().Matches(*document)) return std::nullopt;
+    if (!filter().Matches(*document)) return std::nullopt;
   } catch (const filter::Undecided& error) {
     if (multi_) throw;
     Match failed = EvaluateMatch(*document, sort);
@@ -293,6 +302,10 @@ Selection::Match Selection::EvaluateMatch(bson::View document,
 }
 
 std::string Selection::SortKeyOf(bson::View document, std::optional<query::SortKey>& sort) const {
+  std::string scored;
+  if (text_ && expr::MayReadScore(action_.statement().sort)) {
+    document = expr::AddScore(document, text_->Score(document), scored);
+  }
   if (sort) return std::string(sort->Of(document));
   store::DocumentKey natural;
   natural.Assign(planned_at_->Find(ns_)->layout().live, document);
@@ -389,7 +402,7 @@ bool Selection::Disturbs(const Batch& batch) {
 bool Selection::MayMatch(std::optional<bson::View> document) {
   const Operation::Scope scope(judging_);
   try {
-    return document && action_.filter().Matches(*document);
+    return document && filter().Matches(*document);
   } catch (const TooLongForInline&) {
     return true;
   } catch (const Error&) {

@@ -26,6 +26,7 @@
 
 #include "base/memory_hold.h"
 #include "query/find.h"
+#include "query/text_match.h"
 #include "write/action.h"
 #include "write/feed.h"
 #include "write/permit.h"
@@ -98,6 +99,7 @@ class Selection {
   };
   using Matches = absl::btree_map<std::string, Match>;
 
+  const filter::Filter& filter() const { return text_ ? text_->filter() : action_.filter(); }
   void OpenPlan();
   std::optional<bson::View> NextPlanned();
   void Pull();
@@ -137,6 +139,7 @@ class Selection {
   Permit& permit_;
 
   const std::shared_ptr<const store::Snapshot> planned_at_;
+  const std::unique_ptr<const query::TextMatch> text_;  // Null unless the filter has $text.
   std::unique_ptr<query::Plan> plan_;
   int64_t plan_limit_ = 0;  // Keeps a sort small. It grows when later entries supersede them all.
   int64_t plan_returned_ = 0;

@@ -111,13 +111,29 @@ def test_everything_is_copied_byte_for_byte_and_has_one_writer(source, target, m
     assert target.client.shop.invoices.count_documents({}) == 5001
 
 
+def test_text_indexes_are_carried_there_and_back(source, target, make_mirror):
+    def found(members, name):
+        query = {"firm": 1, "$text": {"$search": "Haus"}}
+        return list(members.client.shop[name].find(query, {"score": {"$meta": "textScore"}}))
+
+    for name, old, new in [("there", source, target), ("back", target, source)]:
+        collection = old.client.shop[name]
+        collection.insert_one({"firm": 1, "memo": "zwei Häuser"})
+        options = {"weights": {"memo": 4}, "default_language": "german"}
+        collection.create_index([("firm", 1), ("$**", "text"), ("due", -1)], **options)
+        mirror = make_mirror(old, new).start().following()
+        mirror.finish()
+        assert new.client.shop[name].index_information() == collection.index_information()
+        assert found(new, name) == found(old, name) != []
+
+
 def test_check_lists_every_obstacle_at_once_and_run_copies_nothing(make_set, target, make_mirror):
     source = make_set(1, kind=MongoSet)
     db = source.client.shop
     db.create_collection("log", capped=True, size=4096)
     db.create_collection("series", timeseries={"timeField": "at"})
     db.command("create", "redacted", viewOn="c", pipeline=[{"$redact": "$$KEEP"}])
-    db.c.create_index([("memo", "text")])
+    db.c.create_index([("place", "2dsphere")])
     db.c.create_index([("firm", "hashed")])
     db.c.create_index("fine")
     db.taken.insert_one({})
@@ -131,11 +147,11 @@ def test_check_lists_every_obstacle_at_once_and_run_copies_nothing(make_set, tar
     assert result.returncode == 1
     assert all(each["remedy"] for each in obstacles)
     text = "\n".join(each["problem"] for each in obstacles)
-    for name in ("capped", "time series", "$redact", "memo_text", "firm_hashed"):
+    for name in ("capped", "time series", "$redact", "place_2dsphere", "firm_hashed"):
         assert name in text
     assert "shop.taken" in text and "hostManager" in text and "fine" not in text
     assert mirror.start().exit_code() == 1
-    assert "memo_text" in mirror.log()
+    assert "place_2dsphere" in mirror.log()
     assert contents(target.client.shop) == before
     assert target.client.admin.list_collection_names() == []
 

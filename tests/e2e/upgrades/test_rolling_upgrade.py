@@ -192,6 +192,7 @@ def test_what_an_older_member_could_not_apply_waits_for_its_upgrade(make_set, ol
     changes = [
         ("shop", {"collMod": "c", "validator": {"a": 1}}),
         ("shop", {"create": "v", "viewOn": "c"}),
+        ("shop", {"createIndexes": "notes", "indexes": [{"key": {"memo": "text"}}]}),
         ("admin", {"renameCollection": "shop.c", "to": "shop.d"}),
     ]
     for database, change in changes:

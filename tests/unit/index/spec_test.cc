@@ -24,7 +24,19 @@ TEST(SpecTest, NamesAndDescribesAnIndex) {
 
 TEST(SpecTest, SaysWhatItRefuses) {
   const std::pair<const char*, const char*> refusals[] = {
-      {R"({"key": {"a": "text"}})", "text"},
+      {R"({"key": {"a": "text"}, "unique": true})", "unique"},
+      {R"({"key": {"a": "text"}, "expireAfterSeconds": 5})", "one field"},
+      {R"({"key": {"a": "text"}, "textIndexVersion": 2})", "textIndexVersion"},
+      {R"({"key": {"a": "text"}, "weights": {"a": 0.5}})", "weight"},
+      {R"({"key": {"a": "text"}, "weights": {"a": 100000}})", "weight"},
+      {R"({"key": {"a": "text"}, "weights": {"b..c": 1}})", "b..c"},
+      {R"({"key": {"a": "text"}, "default_language": "latin"})", "latin"},
+      {R"({"key": {"a": "text"}, "language_override": "a.b"})", "language_override"},
+      {R"({"key": {"a": "text", "b": 1, "c": "text"}})", "next to each other"},
+      {R"({"key": {"a": "text", "b": "hashed"}})", "1 or -1"},
+      {R"({"key": {"a": "text", "_ftsx": 1}})", "reserved"},
+      {R"({"key": {"_fts": "text", "_ftsx": 1}})", "needs a field"},
+      {R"({"key": {"a": 1}, "weights": {"a": 1}})", "weights"},
       {R"({"key": {"a": "2dsphere"}})", "2dsphere"},
       {R"({"key": {"a": "hashed"}})", "hashed"},
       {R"({"key": {"a.$**": 1}})", "wildcard"},
