@@ -85,6 +85,7 @@ class Chain : public Nested {
     query.any_order = ignores_order_ && query.skip == 0 && query.limit == 0;
     if (!stages_.empty()) {
       query.first_of_each = stages_.front()->FirstOfEach();
+      query.sample = stages_.front()->SampleSize();
       query.reducer = stages_.front()->AsReducer();
     }
     auto plan = query::Open(environment_.snapshot, ns_, query);

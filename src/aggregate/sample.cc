@@ -11,7 +11,7 @@ namespace {
 
 class Sample : public Stage {
  public:
-  Sample(int64_t size, const query::SortOptions& options) : sorter_(size, options) {}
+  Sample(int64_t size, const query::SortOptions& options) : size_(size), sorter_(size, options) {}
 
   std::optional<bson::View> Next(Operation& op) override {
     while (const std::optional<bson::View> document = input().Next(op)) {
@@ -24,9 +24,11 @@ class Sample : public Stage {
 
   bool AddFields(expr::FieldSet&) const override { return true; }
   bool IgnoresOrder() const override { return true; }
+  int64_t SampleSize() const override { return size_; }
   size_t Park() override { return sorter_.Park(); }
 
  private:
+  const int64_t size_;
   query::Sorter sorter_;
   std::mt19937_64 random_{Load<uint64_t>(RandomBytes(sizeof(uint64_t)).data())};
 };

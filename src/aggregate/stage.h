@@ -44,6 +44,8 @@ class Stage : public query::Stream {
   virtual bool IgnoresOrder() const { return false; }
   // The path, if only the first document with each value there matters.
   virtual std::string_view FirstOfEach() const { return {}; }
+  // How many documents of its input it picks at random, or 0.
+  virtual int64_t SampleSize() const { return 0; }
   // Null unless the stage can take its input in parts and in any order.
   virtual query::Reducer* AsReducer() { return nullptr; }
   // Null unless the stage can take the array at `path` in parts.

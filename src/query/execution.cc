@@ -17,6 +17,7 @@
 #include "query/cost.h"
 #include "query/explain.h"
 #include "query/planner.h"
+#include "query/sample.h"
 
 namespace underway::query {
 namespace {
@@ -116,6 +117,12 @@ bool MindsTies(const Query& query) {
          (query.sort["_id"].missing() || query.collator != nullptr);
 }
 
+bool Samples(const Query& query, const Goal& goal) {
+  return query.sample != 0 && goal.conjuncts.empty() && query.sort.empty() &&
+         !HasHint(query.hint) && query.skip == 0 && query.limit == 0 &&
+         IsWorthSampling(*goal.collection, query.sample);
+}
+
 bool NarrowsAny(const Candidate& candidate, std::span<const std::string> paths) {
   return std::ranges::any_of(ScansOf(candidate), [&](const Candidate& scan) {
     const auto narrowed = scan.table.fields().first(scan.narrowed_fields);
@@ -150,7 +157,7 @@ Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::strin
     goal_.conjuncts.push_back(&node);
   }
   if (query.strict_hint && HasHint(query.hint)) CheckHintHasAllMatches(goal_, query.hint);
-  if (natural) {
+  if (natural || Samples(query, goal_)) {
     candidates_.push_back(NaturalScan(goal_));
     return;
   }
@@ -222,6 +229,9 @@ void Execution::Start(Operation& op) {
 void Execution::OpenWinner() {
   const Candidate& winner = candidates_[winner_];
   const bool whole = IsCollectionScan(winner);
+  if (Samples(query_, goal_)) {
+    return void(source_ = OpenSample(query_.sample, shared_));
+  }
   if (whole || Sorts(winner, goal_)) NoteFieldsRead(winner);
   // Reading ahead copies its results, so it pays only if they are less than what is read.
   const bool reduces = !goal_.conjuncts.empty() || !shared_.fields.whole_document;

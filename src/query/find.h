@@ -49,6 +49,8 @@ struct Query {
   std::span<const std::string> join_paths;
   // Refuses a hinted index that may lack a match. MongoDB would leave such a match out.
   bool strict_hint = false;
+  // If not 0, the caller picks this many results at random, and a plan may give only such a pick.
+  int64_t sample = 0;
   // Each match of a $text gets its score: see expr/text_score.h.
   bool with_scores = false;
   // Of the sort, and of distinct values. The filter must have been parsed with it.
