@@ -41,7 +41,8 @@ std::vector<catalog::IndexSpec> ParseSpecs(const Call& call, const collation::Co
     }
     specs.push_back(index::ParseSpec(
         ToDocument(definition), call.arguments().Flag("ignoreUnknownIndexOptions"), inherited));
-    const catalog::IndexSpec& spec = specs.back();
+    catalog::IndexSpec& spec = specs.back();
+    spec.keeps_marks = call.member().replica().AllMembersRead(kSetVersion7);
     if (!spec.text.empty()) RequireSetVersion7(call, "a text index");
     // The catalog takes any index with this key for the one that every collection has.
     if (!index::SameKeyPattern(spec.key, IdIndexDefinition()["key"].AsView())) continue;

@@ -2,6 +2,7 @@
 
 #include "expr/path.h"
 #include "filter/path.h"
+#include "index/marks.h"
 
 namespace underway::index {
 namespace {
@@ -9,7 +10,9 @@ namespace {
 using bson::Type;
 using bson::Value;
 
-constexpr Value kEmptyArrayKey(Type::kUndefined, "");
+// Its address tells it from a document's own undefined.
+constexpr char kNoBytes = 0;
+constexpr Value kEmptyArrayKey(Type::kUndefined, {&kNoBytes, 0});
 // Bounds the work of repeats: moves of one field by one element. Any one array takes fewer. Only
 // combinations past kMaxKeysPerDocument count, so that stored entries stay those of their document.
 constexpr size_t kMaxRepeatSteps = 16'000'000;
@@ -56,6 +59,10 @@ void ArrayExpansion::Expand(size_t frame, Visit visit) {
   if (failed()) return;
   if (array.missing()) {
     ++combinations_;
+    for (size_t i = 0; i < width_; ++i) {
+      const Value value = slots_[frame + i].value;
+      if (value.bytes().data() != &kNoBytes) marks_ |= MarksOf(value, i);
+    }
     if (!visit(std::span(slots_).subspan(frame, width_))) unindexable_ = Unindexable::kTooManyKeys;
     return;
   }
@@ -81,6 +88,7 @@ Value ArrayExpansion::FindArray(size_t frame) {
       continue;
     }
     multikey_ |= 1U << i;
+    if ((entered_ >> i & 1) != 0) marks_ |= BitOf(Mark::kInnerArray, i);
     if (!array.missing() && !IsAt(slot, array)) unindexable_ = Unindexable::kParallelArrays;
     array = slot.value;
   }
@@ -116,12 +124,16 @@ size_t ArrayExpansion::Push(size_t frame) {
 // Moves every field that is at the array on to one of its elements.
 void ArrayExpansion::Enter(size_t frame, Value array, Value element, Visit visit) {
   const size_t next = Push(frame);
-  for (Slot& slot : std::span(slots_).subspan(next, width_)) {
+  const uint32_t outer = entered_;
+  for (size_t i = 0; i < width_; ++i) {
+    Slot& slot = slots_[next + i];
     if (!IsAt(slot, array)) continue;
+    entered_ |= 1U << i;
     slot.value = element;
     slot.settled = !slot.rest || !element.is(Type::kDocument);
   }
   Expand(next, visit);
+  entered_ = outer;
 }
 
 // A document's field, or an array's element.

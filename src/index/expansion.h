@@ -36,6 +36,7 @@ class ArrayExpansion {
 
   size_t combinations() const { return combinations_; }
   uint32_t multikey() const { return multikey_; }
+  uint32_t marks() const { return marks_; }  // After Run.
 
  private:
   static constexpr size_t kBytesPerTick = 2048;
@@ -58,6 +59,8 @@ class ArrayExpansion {
   size_t steps_ = 0;
   size_t combinations_ = 0;
   uint32_t multikey_ = 0;
+  uint32_t marks_ = 0;
+  uint32_t entered_ = 0;  // The fields that are now within an array.
   Unindexable unindexable_ = Unindexable::kNo;
   // A field that names a position is followed again for each element that another field enters.
   // Once that happens, what a part of a path finds in a large parent is kept.

@@ -17,6 +17,7 @@
 #include "filter/path.h"
 #include "index/expansion.h"
 #include "index/hint.h"
+#include "index/marks.h"
 #include "index/spec.h"
 #include "index/text_spec.h"
 #include "text/definition.h"
@@ -44,6 +45,12 @@ KeyField ParseField(const bson::Element& element) {
 
 bool AllMissing(std::span<const Slot> slots) {
   return std::ranges::all_of(slots, [](const Slot& slot) { return slot.value.missing(); });
+}
+
+uint32_t MarksOfAll(std::span<const Slot> slots) {
+  uint32_t marks = 0;
+  for (size_t i = 0; i < slots.size(); ++i) marks |= MarksOf(slots[i].value, i);
+  return marks;
 }
 
 // True only if a path that names no position meets the same arrays and values within both.
@@ -129,6 +136,7 @@ KeyGenerator::KeyGenerator(const catalog::IndexSpec& spec)
     : KeyGenerator(spec.key.view(), spec.collator) {
   least_only_ = false;
   sparse_ = spec.sparse;
+  keeps_marks_ = spec.keeps_marks && fields_.size() <= kMaxMarkedFields;
   if (spec.partial_filter) partial_ = PartialFilter::For(*spec.partial_filter, collator_);
   for (const KeyField& field : fields_) read_.AddPath(field.path);
   if (spec.text.empty()) return;
@@ -254,6 +262,7 @@ bool KeyGenerator::Expand(Keys& out, const Limits& limits) const {
   ArrayExpansion expansion(fields_, out.slots_, limits.op);
   if (expansion.multikey() == 0) {
     Emit(out.slots_, out);
+    if (keeps_marks_) out.multikey_ = MarksOfAll(out.slots_);
     if (out.bytes_.size() <= kMaxKeyBytesPerDocument) return true;
     out.unindexable_ = Unindexable::kTooManyKeys;
     out.spans_.clear();
@@ -269,7 +278,7 @@ bool KeyGenerator::Expand(Keys& out, const Limits& limits) const {
     if (out.bytes_.size() > limits.key_bytes) return false;
   }
   out.combinations_ = expansion.combinations();
-  out.multikey_ = expansion.multikey();
+  out.multikey_ = expansion.multikey() | (keeps_marks_ ? expansion.marks() : 0);
   out.unindexable_ = why;
   if (why != Unindexable::kNo) {
     out.spans_.clear();
@@ -293,6 +302,7 @@ bool KeyGenerator::Generate(bson::View document, Keys& out, const Limits& limits
   if (text_) return GenerateText(document, out, limits);
   if (FindHeads(document, out.slots_) || !decodable()) return Expand(out, limits);
   Emit(out.slots_, out);
+  if (keeps_marks_) out.multikey_ = MarksOfAll(out.slots_);
   if (!least_only_) WriteHint(out.slots_, out.hint_);
   return true;
 }

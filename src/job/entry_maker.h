@@ -100,6 +100,7 @@ class EntryMaker {
     const size_t room = 1 + store::PlainEntry::MostBytes(slot.values, document_key);
     if (room > large_.least_bytes) return false;
     Write(slot, slot.values, document_key, slot.plain->Hint(slot.values), room, sink);
+    AddMarks(slot, slot.plain->Marks(slot.values), sink);
     return true;
   }
 
@@ -133,7 +134,9 @@ class EntryMaker {
     const auto by_pattern = [&](auto... arguments) __attribute__((always_inline)) {
       return plain.WriteByPattern(arguments...);
     };
-    if (plain.BindPattern(roots) && !make(by_pattern)) return row - first;
+    const bool full = plain.BindPattern(roots) && !make(by_pattern);
+    if (row != first) AddMarks(slot, plain.PatternMarks(), sink);
+    if (full) return row - first;
     make([&](column::Slot top, std::string_view document_key, char* at, auto ended) {
       const auto sizes = plain.WriteRow(roots, top, slot.values, document_key, at, ended);
       if (row + 1 == end && sizes && sizes->key != 0) {
@@ -141,6 +144,7 @@ class EntryMaker {
       }
       return sizes;
     });
+    if (const uint32_t marks = plain.TakeMarks(); row != first) AddMarks(slot, marks, sink);
     return row - first;
   }
 
@@ -155,7 +159,8 @@ class EntryMaker {
       Write(slot, values, scan.key(), hint, 1 + store::PlainEntry::MostBytes(values, scan.key()),
             sink);
     }
-    sink.AddMultikey(slot.number, expansion_.multikey());
+    const uint32_t marks = slot.function.generator()->keeps_marks() ? expansion_.marks() : 0;
+    sink.AddMultikey(slot.number, expansion_.multikey() | marks);
     return true;
   }
 
@@ -169,6 +174,10 @@ class EntryMaker {
         slot.plain->Write(values, document_key, hint, at + 1,
                           [&](size_t i, size_t end) { fields.SetEnd(i, 1 + end); });
     Commit(sizes, fields, sink);
+  }
+
+  static void AddMarks(const Slot& slot, uint32_t marks, auto& sink) {
+    if (marks != 0) sink.AddMultikey(slot.number, marks);
   }
 
   [[gnu::always_inline]] static void Commit(store::PlainEntry::Sizes sizes, sort::Fields fields,

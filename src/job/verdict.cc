@@ -12,6 +12,7 @@
 #include "job/offenders.h"
 #include "job/saver.h"
 #include "job/scan.h"
+#include "query/candidate.h"
 #include "store/duplicate_scan.h"
 
 namespace underway::job {
@@ -128,8 +129,8 @@ class DuplicateSearch {
     double keys = 0;
     for (const catalog::IndexId id : ids) {
       const store::IndexView* index = collection.CompleteIndex(id);
-      if (index != nullptr && index->multikey != 0 && env_.throttle.rate() != 0 &&
-          !keys_per_document_.contains(id)) {
+      if (index != nullptr && query::Table::Index(*index).any_multikey() &&
+          env_.throttle.rate() != 0 && !keys_per_document_.contains(id)) {
         keys_per_document_.emplace(id, KeysPerDocument(collection, *index));
       }
       keys += keys_per_document_.contains(id) ? keys_per_document_.at(id) : 1;

@@ -21,9 +21,10 @@ using filter::Node;
 using filter::Op;
 
 enum class Keyed {
-  kOnce,         // the document has one value at the path, and it is the key
-  kPerElement,   // it may have many
-  kThisElement,  // inside an $elemMatch on values: the element is the key, even if an array
+  kOnce,            // the document has one value at the path, and it is the key
+  kPerElement,      // it may have many
+  kOncePerElement,  // so too, but inside an $elemMatch, whose element has only one
+  kThisElement,     // inside an $elemMatch on values: the element is the key, even if an array
 };
 
 struct Field {
@@ -32,8 +33,9 @@ struct Field {
   Room& room;
   const collation::Collator* collator;
   bool positional = false;
+  bool inner_arrays = true;
 
-  bool many() const { return keyed == Keyed::kPerElement; }
+  bool many() const { return keyed == Keyed::kPerElement || keyed == Keyed::kOncePerElement; }
   Interval Point(Value value) const { return Interval::Point(value, collator); }
   Edge Before(Value value) const { return Edge::Before(value, collator); }
   Edge After(Value value) const { return Edge::After(value, collator); }
@@ -175,7 +177,9 @@ std::optional<Bounds> ElemMatchBounds(const Node& node, const Field& field) {
   } else if (field.path.starts_with(node.path) &&
              field.path.substr(node.path.size()).starts_with('.')) {
     const std::string_view inner = field.path.substr(node.path.size() + 1);
-    bounds = Derive(node.children.front(), {inner, Keyed::kPerElement, field.room, field.collator});
+    bounds = Derive(node.children.front(),
+                    {inner, field.inner_arrays ? Keyed::kPerElement : Keyed::kOncePerElement,
+                     field.room, field.collator});
   }
   if (bounds) bounds->exact = false;
   return bounds;
@@ -189,7 +193,7 @@ std::optional<Bounds> AndBounds(const Node& node, const Field& field) {
     std::optional<Bounds> one = Derive(child, field);
     exact = exact && one && one->exact;
     if (!one) continue;
-    if (all && !field.many()) {
+    if (all && field.keyed != Keyed::kPerElement) {
       all->intervals = Intersect(all->intervals, one->intervals);
     } else if (!all || LooksNarrower(one->intervals, all->intervals)) {
       all = std::move(one);
@@ -322,11 +326,11 @@ bool Room::Take(size_t count, size_t bytes) {
 }
 
 std::optional<Bounds> BoundsOf(const Node& node, const index::KeyField& field, bool multikey,
-                               Room& room, const collation::Collator* collator) {
+                               Room& room, const collation::Collator* collator, bool inner_arrays) {
   const Keyed keyed = multikey ? Keyed::kPerElement : Keyed::kOnce;
   Room left = room;
   std::optional<Bounds> bounds =
-      Derive(node, {field.path, keyed, left, collator, field.positional});
+      Derive(node, {field.path, keyed, left, collator, field.positional, inner_arrays});
   // A filter also tries a position as a name in each element, and may so reach a missing value
   // that has no key.
   if (bounds && multikey && field.positional && ContainsNull(bounds->intervals)) bounds.reset();

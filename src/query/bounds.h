@@ -39,9 +39,11 @@ struct Bounds {
 };
 
 // Nothing if the node does not narrow the field, whose keys are made with `collator`.
+// Without `inner_arrays`, its path meets at most one array in any document.
 std::optional<Bounds> BoundsOf(const filter::Node& node, const index::KeyField& field,
                                bool multikey, Room& room,
-                               const collation::Collator* collator = nullptr);
+                               const collation::Collator* collator = nullptr,
+                               bool inner_arrays = true);
 
 // Different elements of an array may meet two conditions, so on a multikey field their bounds
 // cannot be intersected. This tells whether `a` is the better one to keep.

@@ -111,8 +111,8 @@ class Binder {
     bool rivals = false;
     for (size_t c = 0; c < conjuncts_.size(); ++c) {
       if (many && (forgone_.conjuncts & Bit(c)) != 0) continue;
-      std::optional<Bounds> bounds =
-          BoundsOf(*conjuncts_[c], field, many, room_, table_.collator());
+      std::optional<Bounds> bounds = BoundsOf(*conjuncts_[c], field, many, room_, table_.collator(),
+                                              table_.may_have(index::Mark::kInnerArray, i));
       if (!bounds || (many && !MayTake(field, *conjuncts_[c], bounds->intervals))) continue;
       if (many && intervals) {
         rivals = true;
@@ -238,6 +238,19 @@ void FitOrder(const Goal& goal, Candidate& out) {
   if (backward.value_or(false)) out.direction = store::Direction::kBackward;
 }
 
+// A missing field and an empty array give `distinct` no value, so their keys need not be read
+// unless some document has had the value that shares one.
+void LeaveOutValueless(size_t field, Candidate& out) {
+  Intervals keys;
+  if (!out.table.may_have(index::Mark::kUndefined, field))
+    keys.push_back(Interval::Point({bson::Type::kUndefined, ""}));
+  if (!out.table.may_have(index::Mark::kNull, field))
+    keys.push_back(Interval::Point(bson::Value::Null()));
+  if (keys.empty()) return;
+  if (out.bounds.size() == field) out.bounds.push_back({Interval::All()});
+  out.bounds[field] = Intersect(out.bounds[field], Complement(keys));
+}
+
 void FitDistinct(const Goal& goal, Candidate& out) {
   const std::string_view path = goal.distinct_path;
   if (!goal.sort.empty() && (!out.ordered || out.merged_fields != 0)) return;
@@ -249,6 +262,7 @@ void FitDistinct(const Goal& goal, Candidate& out) {
     if (out.table.fields()[i].path == path && (by_element || !out.table.multikey(i))) {
       out.ordered = true;
       out.distinct_fields = i + 1;
+      if (goal.distinct_elements) LeaveOutValueless(i, out);
       return;
     }
     if (i >= out.bounds.size() || !OnePoint(out.bounds[i])) return;
@@ -350,6 +364,10 @@ Table Table::Index(const store::IndexView& index) {
   table.kind_ = Kind::kIndex;
   table.index_ = &index;
   table.multikey_ = index.multikey;
+  if (index.generator->keeps_marks()) {
+    table.marks_ = index.multikey;
+    table.multikey_ &= (1U << index::kMaxMarkedFields) - 1;
+  }
   return table;
 }
 

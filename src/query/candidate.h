@@ -17,6 +17,7 @@
 #include "expr/field_set.h"
 #include "filter/node.h"
 #include "index/keys.h"
+#include "index/marks.h"
 #include "query/bounds.h"
 #include "query/intervals.h"
 #include "store/snapshot.h"
@@ -54,6 +55,9 @@ class Table {
     return index_ != nullptr ? index_->generator->collator() : nullptr;
   }
   bool multikey(size_t field) const { return (multikey_ >> field & 1) != 0; }
+  bool may_have(index::Mark mark, size_t field) const {
+    return (~marks_ & BitOf(mark, field)) == 0;
+  }
   bool any_multikey() const { return multikey_ != 0; }
   bool by_id() const { return index_ == nullptr && !cluster_; }
   bool clustered() const { return cluster_.has_value(); }
@@ -63,6 +67,7 @@ class Table {
   const store::IndexView* index_ = nullptr;
   std::optional<std::array<index::KeyField, 2>> cluster_;
   uint32_t multikey_ = 0;
+  uint32_t marks_ = UINT32_MAX;
 };
 
 // The order of results that the sort leaves open.

@@ -23,14 +23,17 @@ class ColumnExpansion {
     return std::span(values_).subspan(i * width_, width_);
   }
   uint32_t multikey() const { return multikey_; }
+  uint32_t marks() const { return marks_; }
 
  private:
   using Place = column::Group::Place;
 
-  bool Expand(Place* places);
+  // The bits are of the fields that are within an array, and within an empty one.
+  bool Expand(Place* places, uint32_t entered, uint32_t emptied);
 
   size_t width_ = 1;
   uint32_t multikey_ = 0;
+  uint32_t marks_ = 0;
   std::vector<column::PlainValue> values_;
 };
 

@@ -16,6 +16,7 @@
 #include "bson/key_writer.h"
 #include "column/paths.h"
 #include "index/hint.h"
+#include "index/marks.h"
 #include "store/column_expansion.h"
 #include "store/target.h"
 
@@ -66,6 +67,15 @@ class PlainEntry {
     return WriteRest(begin, at, document_key, hint);
   }
 
+  // Of a document whose paths meet no array. See index/marks.h.
+  uint32_t Marks(Values values) {
+    for (size_t i = 0; i < values.size(); ++i) NoteMarks(values[i].value, i);
+    return TakeMarks();
+  }
+  uint32_t PatternMarks() const { return pattern_marks_; }
+  // Those that WriteRow has met since the last call.
+  uint32_t TakeMarks() { return std::exchange(marks_, 0); }
+
   size_t MostRowBytes(std::string_view document_key) const {
     return most_row_bytes_ + document_key.size();
   }
@@ -89,6 +99,7 @@ class PlainEntry {
       if (!place.plain()) return std::nullopt;
       const bson::Value value = place.step->value(place.slot);
       place.PrefetchLaterRows();
+      NoteMarks(value, i);
       survive &= SurvivesKey(value);
       in_order &= std::exchange(least_rank, rank + 1) <= rank;
       ranks = ranks << kRankBits | rank;
@@ -114,11 +125,12 @@ class PlainEntry {
   // hint. This takes a row that WriteRow has just written as their pattern, if it can be one.
   void SetPattern(const column::Group::Step* const* roots, column::Slot top,
                   std::string_view value) {
-    pattern_size_ = 0;
+    pattern_size_ = pattern_marks_ = 0;
     if (slots_.size() > pattern_.size() || generator_.dotted()) return;
     for (size_t i = 0; i < slots_.size(); ++i) {
       const column::Slot slot = (*roots[i]->field)[top.at];
       if (!SurvivesKey(slot.type)) return;
+      if (generator_.keeps_marks()) pattern_marks_ |= index::MarksOf({slot.type, {}}, i);
       pattern_[i] = {.shape = ShapeOf(slot), .descending = generator_.fields()[i].descending};
     }
     Reader rest(value);
@@ -202,6 +214,12 @@ class PlainEntry {
     return std::bit_cast<uint64_t>(slot) >> 32 & 0xffffff;
   }
 
+  [[gnu::always_inline]] void NoteMarks(bson::Value value, size_t field) {
+    if (value.is(bson::Type::kNull) || value.is(bson::Type::kUndefined)) [[unlikely]] {
+      if (generator_.keeps_marks()) marks_ |= index::MarksOf(value, field);
+    }
+  }
+
   // A column's bytes are padded. So a short string needs no branch on its length, which changes
   // from row to row.
   [[gnu::always_inline]] static char* WriteColumnKey(char* at, bson::Value value, bool descending) {
@@ -259,10 +277,12 @@ class PlainEntry {
   std::vector<index::Slot> slots_;
   size_t most_row_bytes_;
   std::string hint_;
+  uint32_t marks_ = 0;
   std::optional<uint64_t> last_ranks_;
   std::string hint_of_ranks_;
   std::array<PatternField, kMostPatternFields> pattern_{};
   size_t pattern_size_ = 0;
+  uint32_t pattern_marks_ = 0;
   ByteBuffer pattern_hint_;
 };
 

@@ -20,7 +20,10 @@ store::Options WithoutShortcuts(store::Options options) {
 }  // namespace
 
 catalog::IndexSpec Spec(std::string name, std::string_view key_json, bool unique) {
-  return {.name = std::move(name), .key = bson::FromJson(key_json), .unique = unique};
+  return {.name = std::move(name),
+          .key = bson::FromJson(key_json),
+          .unique = unique,
+          .keeps_marks = true};
 }
 
 AppliedStore::AppliedStore(const std::filesystem::path& directory, rocksdb::Env* env)
