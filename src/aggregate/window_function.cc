@@ -214,10 +214,12 @@ std::optional<WindowFunction> ParseUnwindowed(const Element& call, View sort,
   }
   if (name == "$rank" || name == "$denseRank") {
     OptionsOf(call, {});
-    return so_far(
+    WindowFunction rank = so_far(
         {Expression::Parse(SortedFields(sort).view().AsDocument()),
          [key = std::make_shared<query::SortKey>(sort, variables.collator()),
           dense = name == "$denseRank"](Value) { return std::make_unique<Rank>(key, dense); }});
+    rank.ranks = true;
+    return rank;
   }
   if (name == "$locf") {
     return so_far({Expression::Parse(call.value, variables),

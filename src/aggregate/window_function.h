@@ -24,6 +24,7 @@ struct WindowFunction {
   Accumulation accumulation;
   // $linearFill, which has no accumulator, and reaches as far as the next value.
   bool interpolates = false;
+  bool ranks = false;         // Its accumulator takes whole documents, and reads what `input` does.
   bson::OwnedValue fallback;  // Of $shift: for a missing input, and for an empty window.
 };
 

@@ -49,6 +49,7 @@ class Window {
   }
 
   void Enqueue(View document, Value x, expr::Arena& arena) {
+    if (runs_) return;
     const bool reads_x = function_.interpolates || function_.bounds.by_value;
     if (reads_x) CheckCoordinate(x);
     row_.clear();
@@ -59,8 +60,14 @@ class Window {
     ahead_.Push(View(row_));
   }
 
-  // For the document at `index` in the partition. Valid until the next call.
-  Value ResultAt(int64_t index, Value x, ReadMore read_more) {
+  // For the document at `index` in the partition. Valid until the next call, or the arena's end.
+  Value ResultAt(View document, int64_t index, Value x, ReadMore read_more, expr::Arena& arena) {
+    if (runs_) {
+      Grow(accumulator_->Add(function_.ranks
+                                 ? document.AsDocument()
+                                 : function_.accumulation.input.Evaluate(document, arena)));
+      return accumulator_->Finish(arena);
+    }
     if (function_.interpolates) return Interpolate(index, x, read_more);
     const std::optional<Number> lower = Edge(function_.bounds.lower, index, x);
     const std::optional<Number> upper = Edge(function_.bounds.upper, index, x);
@@ -109,6 +116,9 @@ class Window {
 
   int Compare(View row, int64_t index, const Number& edge) const {
     const Number place = function_.bounds.by_value ? AsCoordinate(row["x"]) : index;
+    if (place.IsInteger() && edge.IsInteger()) {
+      return place.AsInteger() < edge.AsInteger() ? -1 : int{place.AsInteger() > edge.AsInteger()};
+    }
     return bson::Compare(place.value(), edge.value());
   }
 
@@ -150,6 +160,9 @@ class Window {
   }
 
   const WindowFunction function_;
+  // It reaches from the partition's start to the current document, and so needs no queue.
+  const bool runs_ = !function_.bounds.by_value && !function_.bounds.lower &&
+                     function_.bounds.upper && function_.bounds.upper->IsZero();
   const size_t most_bytes_;
   std::string row_;
   Queue ahead_;
@@ -184,6 +197,21 @@ bson::Document WithField(View document, std::span<const std::string_view> path, 
   if (path.size() == 1) return expr::WithNested(document, path, value);
   return expr::WithNested(document, path.first(1),
                           WithFieldIn(document[path[0]], path.subspan(1), value));
+}
+
+// Usually the field is new, and is then appended in place.
+void SetField(std::string& document, const expr::Path& path, Value value) {
+  if (path.size() == 1 && !value.missing() && View(document)[path[0]].missing()) {
+    document.back() = static_cast<char>(value.type());
+    document.append(path[0]).append(1, '\0').append(value.bytes()).push_back('\0');
+    StoreAt(document.data(), static_cast<uint32_t>(document.size()));
+  } else {
+    document = WithField(View(document), path, value).bytes();
+  }
+  expr::CheckSize(document.size(), expr::kMaxValueBytes);
+  if (path.size() > 1 || value.is(Type::kDocument) || value.is(Type::kArray)) {
+    expr::CheckDepth(View(document), bson::kMaxDocumentDepth);
+  }
 }
 
 // Its input is in order of sortBy, and of partitionBy if that is a field: see shorthands.h.
@@ -221,19 +249,19 @@ class SetWindowFields : public Stage {
   std::optional<View> Next(Operation& op) override {
     const auto read_more = [&] { return ReadInPartition(op); };
     if (waiting_->empty() && !read_more() && !BeginPartition(op)) return std::nullopt;
-    View document = waiting_->Front();
+    const View document = waiting_->Front();
+    result_ = document.bytes();
     const Value x = SortValueOf(document);
     for (Window& window : windows_) {
-      const Value value = window.ResultAt(index_, x, read_more);
-      document = result_ = WithField(document, window.function().path, value);
-      expr::CheckSize(document.bytes().size(), expr::kMaxValueBytes);
-      op.Tick(1 + std::ssize(document.bytes()) / 4096);
+      expr::Arena arena(&op);
+      SetField(result_, window.function().path,
+               window.ResultAt(document, index_, x, read_more, arena));
+      op.Tick(1 + std::ssize(result_) / 4096);
     }
-    memory_.Set(result_.bytes().size());
-    expr::CheckDepth(document, bson::kMaxDocumentDepth);
+    memory_.Set(result_.size());
     waiting_->Pop();
     ++index_;
-    return document;
+    return View(result_);
   }
 
   bool AddFields(expr::FieldSet& fields) const override {
@@ -314,7 +342,7 @@ class SetWindowFields : public Stage {
   std::optional<bson::Document> first_of_next_;
   std::optional<Queue> waiting_;
   int64_t index_ = 0;  // of the first that waits
-  bson::Document result_;
+  std::string result_;
 };
 
 }  // namespace

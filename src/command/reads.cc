@@ -11,8 +11,8 @@
 #include "command/transactions.h"
 #include "command/views.h"
 #include "expr/arena.h"
-#include "store/snapshot.h"
 #include "expr/text_score.h"
+#include "store/snapshot.h"
 
 namespace underway::command {
 namespace {

@@ -20,6 +20,21 @@ def test_a_sample_is_fair_and_has_no_repeats(db):
     assert len(list(db.c.aggregate([{"$sample": {"size": 99}}]))) == 10
 
 
+def test_a_sample_by_rank_is_fair_beside_gaps_and_documents_of_any_size(db):
+    db.c.insert_many({"_id": i, "pad": "x" * (2000 if i < 100 else 0)} for i in range(600))
+    db.c.delete_many({"_id": {"$gte": 200, "$lt": 400}})
+    pipeline = [{"$sample": {"size": 40}}, {"$project": {"_id": 1}}]
+    plan = db.command("explain", {"aggregate": "c", "pipeline": pipeline, "cursor": {}})
+    assert plan["executionStats"]["totalDocsExamined"] == 40
+    draw = {"$lookup": {"from": "c", "pipeline": pipeline, "as": "drawn"}}
+    rows = db.aggregate([{"$documents": [{}] * 1500}, draw])
+    draws = [{each["_id"] for each in row["drawn"]} for row in rows]
+    assert {len(drawn) for drawn in draws} == {40}
+    counts = Counter(key for drawn in draws for key in drawn)
+    assert len(counts) == 400
+    assert all(60 < count < 245 for count in counts.values())  # Eight standard deviations.
+
+
 def test_literal_documents_take_the_place_of_a_collection(db):
     rows = [{"n": n} for n in range(5)]
     assert list(db.aggregate([{"$documents": "$$rows"}], let={"rows": rows}, batchSize=2)) == rows

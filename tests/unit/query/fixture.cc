@@ -55,7 +55,8 @@ void TestCollection::CommitIndex(const std::string& name) {
 }
 
 void TestCollection::AddIndex(std::string_view definition_json) {
-  const catalog::IndexSpec spec = index::ParseSpec(bson::FromJson(definition_json));
+  catalog::IndexSpec spec = index::ParseSpec(bson::FromJson(definition_json));
+  spec.keeps_marks = true;
   if (model_.empty()) return void(db_.CommitIndex(kNs, spec));
   BeginIndex(spec);
   CompleteIndex(spec.name);

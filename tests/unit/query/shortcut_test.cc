@@ -108,6 +108,21 @@ TEST(ShortcutTest, DistinctOverArraysSkipsFromValueToValue) {
             test::Exactly(Doc("[{'$undefined': true}, null, 1, 2, 5, 7, []]")));
 }
 
+TEST(ShortcutTest, DistinctLeavesOutKeysThatNoValueHas) {
+  TestCollection collection;
+  collection.AddIndex(R"({"key": {"a": -1}})");
+  Documents documents = {Doc("{'_id': 0, 'a': [2, 1]}")};
+  while (documents.size() < 2000) {
+    documents.push_back(Doc(fmt::format("{{'_id': {}, 'a': []}}", documents.size())));
+    documents.push_back(Doc(fmt::format("{{'_id': {}}}", documents.size())));
+  }
+  collection.Put(documents);
+  Operation op;
+  op.SetInline(true);  // Reading them would exceed the budget.
+  EXPECT_EQ(test::Exactly(Distinct(collection.Current(), kNs, "a", {}, op)),
+            test::Exactly(Doc("[1, 2]")));
+}
+
 TEST(ShortcutTest, DistinctScansWhenManyDocumentsHaveNoValue) {
   TestCollection collection;
   collection.AddIndex(R"({"key": {"a": 1}})");

@@ -92,6 +92,7 @@ bson::Document Workload::Pattern() {
 
 catalog::IndexSpec Workload::Index(std::string name) {
   catalog::IndexSpec spec{.name = std::move(name), .key = Pattern()};
+  spec.keeps_marks = spec.key.bytes().size() % 3 != 0;
   if (spec.key.view().Count() == 1 && !spec.key["_id"].missing()) return Index(spec.name);
   spec.sparse = random_.OneIn(4);
   if (!spec.sparse && random_.OneIn(4)) {
