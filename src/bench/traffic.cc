@@ -28,6 +28,8 @@ constexpr auto kShortestPause = 1ms;   // Shorter gaps between writes are not re
 // A timer and a wake-up for each operation would double its cost. So a thread that has at least two
 // due in each beat sleeps between beats. That adds about one beat to the latency that it reports.
 constexpr auto kBeat = 200us;
+// What a thread begins at once, in beats' worth. It leaves any more to the others.
+constexpr double kMostBeatsAtOnce = 2;
 
 // Raises `value`, and returns what it held.
 template <class T>
@@ -132,7 +134,18 @@ class Traffic::Worker {
         return schedule.in_flight < slots_per_schedule_ && !idle_.empty();
       };
       if (schedule.full) schedule.full_until = now;
-      for (; has_room() && Due(direction) <= now; ++schedule.turn) Begin(direction, Due(direction));
+      Overflow& overflow = traffic_.overflow_[direction];
+      double share = 1 + kMostBeatsAtOnce * schedule.rate * Seconds(kBeat).count();
+      for (; has_room() && Due(direction) <= now; ++schedule.turn, --share) {
+        const bool late = share <= 0 && KeepsBeat() && traffic_.workers_.size() > 1 &&
+                          Due(direction) > schedule.full_until;
+        if (!late || !overflow.Offer(Due(direction))) Begin(direction, Due(direction));
+      }
+      for (; has_room() && share > 0; --share) {
+        const std::optional<Deadline> due = overflow.Take();
+        if (!due) break;
+        Begin(direction, *due);
+      }
       schedule.full = !has_room();
       if (!schedule.full) next = std::min(next, Due(direction));
     }
@@ -267,12 +280,19 @@ class Traffic::Worker {
 
   // Leaving them out would hide the worst latencies of a set that fell behind.
   void RecordUnsent(Direction direction, Deadline stopped) {
-    constexpr size_t kSamplesAtOnce = 4096;
     for (; Due(direction) < stopped - kChoreInterval; ++schedules_[direction].turn) {
-      samples_.push_back({direction, false, Due(direction), stopped, stopped - Due(direction)});
-      ++traffic_.unsent_;
-      if (samples_.size() >= kSamplesAtOnce) FlushSamples();
+      AddUnsent(direction, Due(direction), stopped);
     }
+    while (const std::optional<Deadline> due = traffic_.overflow_[direction].Take()) {
+      if (*due < stopped - kChoreInterval) AddUnsent(direction, *due, stopped);
+    }
+  }
+
+  void AddUnsent(Direction direction, Deadline due, Deadline stopped) {
+    constexpr size_t kSamplesAtOnce = 4096;
+    samples_.push_back({direction, false, due, stopped, stopped - due});
+    ++traffic_.unsent_;
+    if (samples_.size() >= kSamplesAtOnce) FlushSamples();
   }
 
   Traffic& traffic_;

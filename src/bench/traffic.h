@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "bench/overflow.h"
 #include "bench/workload.h"
 
 namespace underway::bench {
@@ -62,6 +63,7 @@ class Traffic {
   std::atomic<Deadline> last_write_;
   std::atomic<uint64_t> acknowledged_time_ = 0;
   std::atomic<uint64_t> unsent_ = 0;
+  std::array<Overflow, 2> overflow_;  // By Direction.
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<std::thread> threads_;
 };
