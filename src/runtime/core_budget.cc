@@ -28,9 +28,9 @@ constexpr double kHurriedUpkeepFloor = 1.0 / 8;
 constexpr double kJobFloor = 1.0 / 16;
 constexpr double kUpkeepFloor = 1.0 / 16;
 // For this long a job comes before upkeep that is not urgent. Most builds have ended by then, and a
-// memtable takes longer to fill. Jobs must rest several times as long to earn that again.
-constexpr Seconds kSprint{1.5};
-constexpr double kRestPerSprint = 2;
+// memtable takes longer to fill. Jobs must rest for longer than that to earn that again.
+constexpr Seconds kSprint{2};
+constexpr double kRestPerSprint = 1.5;
 constexpr double kFloorInSprint = 1.0 / 64;
 constexpr Seconds kUseMemory{0.05};
 
@@ -102,8 +102,11 @@ double CoreBudget::rate(Priority priority) const {
     return JobSprints() ? std::max(std::min(usual, spare - jobs_want), least) : usual;
   }
   const double left = spare - use(Priority::kUrgentUpkeep) - use(Priority::kFlush);
-  if (priority == Priority::kJob)
-    return std::max((idling_ ? kIdlingLead : 1) * share_ * left, least);
+  if (priority == Priority::kJob) {
+    // A flush makes room only once the job runs, so at first the job must not wait for that.
+    const double room = idling_ && job_time_ < kSprint ? left + use(Priority::kFlush) : left;
+    return std::max((idling_ ? kIdlingLead : 1) * share_ * room, least);
+  }
   return std::max(share_ * (left - headroom) - jobs_want, least);
 }
 
