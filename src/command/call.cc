@@ -147,7 +147,9 @@ bool Call::Allows(auth::Level level, std::string_view database) const {
 
 void Call::Require(auth::Level level, std::string_view database) const {
   if (!service_.options().require_login) return;
-  required_.emplace(level, database);
+  Right right(level, database);
+  const Right* const place = std::ranges::lower_bound(required_, right);
+  if (place == required_.end() || *place != right) required_.insert(place, std::move(right));
   if (Allows(level, database)) return;
   const std::string_view name = request_.command->name;
   if (!user_) Fail(Code::kUnauthorized, "command {} requires authentication", name);

@@ -79,6 +79,7 @@ class Call : public std::enable_shared_from_this<Call> {
 
   // Null unless the client has logged in.
   const auth::User* user() const { return user_.get(); }
+  const std::shared_ptr<const auth::User>& shared_user() const { return user_; }
   // Whose sessions and cursors the call may use.
   std::string_view owner() const { return user_ ? std::string_view(user_->uuid) : ""; }
   bool Allows(auth::Level level, std::string_view database) const;

@@ -1,5 +1,7 @@
 #include "command/client.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <atomic>
 #include <limits>
 
@@ -113,8 +115,8 @@ void Client::Finish(const Call& call, std::string message, bool streaming) {
 
 std::shared_ptr<const auth::User> Client::CurrentUser() {
   if (!user_) return nullptr;
-  const std::shared_ptr<const bson::Document> record = service_.users().Find(user_id_);
-  if (record && *record == user_record_) return user_;
+  const std::shared_ptr<const bson::Document> record = service_.users().Find(user_->id);
+  if (record && *record == user_->record) return user_;
   if (record) {
     auth::User changed = auth::User::Decode(*record);
     const bool confirmed = !unconfirmed_ || unconfirmed_->confirmed;
@@ -132,10 +134,18 @@ void Client::LogIn(auth::User user, bool confirmed) {
   SetUser(std::move(user));
 }
 
+// Every request looks at its user. So a thread's connections share one copy, which stays in the
+// processor's cache.
 void Client::SetUser(auth::User user) {
-  user_id_ = auth::User::Id(user.database, user.name);
-  user_record_ = user.Encode();
-  user_ = std::make_shared<const auth::User>(std::move(user));
+  constexpr size_t kMostKnown = 256;
+  thread_local absl::flat_hash_map<std::string, std::weak_ptr<const KnownUser>> known;
+  if (known.size() == kMostKnown) known.clear();
+  const std::string id = auth::User::Id(user.database, user.name);
+  bson::Document record = user.Encode();
+  user_ = known[id].lock();
+  if (user_ && user_->record == record) return;
+  known[id] = user_ =
+      std::make_shared<const KnownUser>(KnownUser{std::move(user), id, std::move(record)});
 }
 
 ListedCalls::iterator Client::List(std::shared_ptr<Call> call) {

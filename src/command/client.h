@@ -79,6 +79,11 @@ class Client : public wire::Handler {
   std::optional<int64_t> streamed_counter;
 
  private:
+  struct KnownUser : auth::User {
+    std::string id;
+    bson::Document record;
+  };
+
   void SetUser(auth::User user);
   void StampReply();
 
@@ -92,9 +97,7 @@ class Client : public wire::Handler {
   bool in_use_ = false;                     // It has sent more than a handshake and a login.
   bool alone_ = false;                      // Whether the calls in flight are one that runs alone.
   std::unique_ptr<wire::Skimmer> dropped_;  // Of the message that is being refused.
-  std::shared_ptr<const auth::User> user_;
-  std::string user_id_;
-  bson::Document user_record_;
+  std::shared_ptr<const KnownUser> user_;
   std::shared_ptr<const UnconfirmedLogins::Login> unconfirmed_;  // Null if a leader answered.
 
   mutable std::mutex mutex_;  // Held to change `listed_`, or to read it from another thread.

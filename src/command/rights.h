@@ -1,6 +1,7 @@
 #pragma once
 
-#include <set>
+#include <absl/container/inlined_vector.h>
+
 #include <string>
 #include <utility>
 
@@ -8,6 +9,7 @@
 
 namespace underway::command {
 
-using Rights = std::set<std::pair<auth::Level, std::string>>;  // Each on a database.
+using Right = std::pair<auth::Level, std::string>;  // On a database.
+using Rights = absl::InlinedVector<Right, 1>;       // Sorted, and each once.
 
 }  // namespace underway::command

@@ -351,13 +351,13 @@ write::Precondition CallerKeepsRights(const Call& call) {
 std::shared_ptr<const write::Caller> CallerOf(const Call& call) {
   if (call.user() == nullptr || call.required().empty()) return nullptr;
   const std::string id = User::Id(call.user()->database, call.user()->name);
-  auto authorize = [id, uuid = call.user()->uuid,
+  auto authorize = [id, user = call.shared_user(),
                     rights = call.required()](const catalog::Catalog& catalog) {
     const User now = UserIn(catalog, id);
     const auto kept = [&](const auto& right) {
       return Includes(now.LevelOn(right.second), right.first);
     };
-    if (now.uuid != uuid || !std::ranges::all_of(rights, kept)) {
+    if (now.uuid != user->uuid || !std::ranges::all_of(rights, kept)) {
       Fail(Code::kUnauthorized, "the user was dropped or lost a right while this write waited");
     }
   };
