@@ -1,12 +1,47 @@
 #include "base/pages.h"
 
+#include <fmt/format.h>
+
 #include <memory>
+#include <mutex>
+#include <utility>
 
 // jemalloc's, if it is linked.
 extern "C" [[gnu::weak]] int mallctl(const char* name, void* old, size_t* old_size, void* value,
                                      size_t size);
 
 namespace underway {
+namespace {
+
+std::mutex reuse_mutex;
+bool reusing = false;
+bool reuse_asked = false;
+
+void SetReuse(bool on) {
+  if (mallctl == nullptr || std::exchange(reusing, on) == on) return;
+  // Large blocks have their own arena, which follows the usual ones.
+  unsigned arena = 0;
+  size_t size = sizeof arena;
+  mallctl("opt.narenas", &arena, &size, {}, 0);
+  const auto set = [arena](const char* name, auto value) {
+    mallctl(fmt::format("arena.{}.{}", arena, name).c_str(), {}, {}, &value, sizeof value);
+  };
+  set("oversize_threshold", on ? SIZE_MAX : kLargeBlockBytes);
+  set("dirty_decay_ms", ssize_t{on ? 2000 : 0});
+}
+
+}  // namespace
+
+void ReuseLargeBlocks() {
+  const std::lock_guard lock(reuse_mutex);
+  reuse_asked = true;
+  SetReuse(true);
+}
+
+void ExpireLargeBlocks() {
+  const std::lock_guard lock(reuse_mutex);
+  SetReuse(std::exchange(reuse_asked, false));
+}
 
 void TouchNextPages() {
   constexpr size_t kBytes = 4 << 20;

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/logging.h"
+#include "base/pages.h"
 #include "cli/commands.h"
 #include "cli/page_warmer.h"
 #include "cli/sentinel.h"
@@ -108,6 +109,9 @@ void Serve(ServeOptions options) {
   // Near a tight budget, jobs would give back the pages that it takes.
   const bool roomy = options.member.job_memory_bytes >= 2 * job::MemoryPool::kTightBytes;
   const auto warmer = roomy ? WarmPages(member.store().scheduler()) : nullptr;
+  const runtime::Periodic large_blocks(member.store().scheduler(), "large-blocks",
+                                       std::chrono::seconds(1),
+                                       [](const auto&) { ExpireLargeBlocks(); });
   command::Service service(member, *server, options.service);
   std::optional<web::Server> monitoring;
   if (const bool login = options.service.require_login; !options.http.empty()) {

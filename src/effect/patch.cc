@@ -6,6 +6,7 @@
 
 #include "base/coding.h"
 #include "base/error.h"
+#include "base/pages.h"
 
 namespace underway::effect {
 namespace {
@@ -78,6 +79,7 @@ std::string ApplyPatch(std::string_view old, std::string_view patch) {
   const uint64_t size = in.Varint();
   const auto checksum = in.Fixed<uint64_t>();
   require(size <= 2 * old.size());
+  if (size >= kLargeBlockBytes) ReuseLargeBlocks();
   std::string now;
   now.reserve(size);
   while (!in.done()) {

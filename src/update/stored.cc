@@ -65,7 +65,9 @@ std::optional<Document> ChangedPart(View document, View old) {
   if (old.bytes().size() < kLargeBytes) return std::nullopt;
   bson::Builder changed;
   for (const bson::Element& field : document) {
-    if (field.value.bytes().size() < kLargeBytes || !field.value.Identical(old[field.name])) {
+    const Value value = field.value;
+    if (value.is(Type::kString) || value.is(Type::kBinary)) continue;  // They have no depth.
+    if (value.bytes().size() < kLargeBytes || !value.Identical(old[field.name])) {
       changed.Add(field);
     }
   }
