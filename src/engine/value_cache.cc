@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/coding.h"
+#include "base/prefetch.h"
 #include "base/short_bytes.h"
 
 namespace underway::engine {
@@ -21,7 +22,7 @@ constexpr size_t kOverlappedWrites = 16;
 constexpr size_t kSampledBuckets = 1024;
 constexpr size_t kValueBytesPerSpare = 64;
 constexpr size_t kHeadBytes = 128;         // Of an item. A new key is usually made from these.
-constexpr size_t kPrefetchedBytes = 1024;  // Of an item, before its size is known.
+constexpr size_t kPrefetchedBytes = 1152;  // An item with a value of 1 KiB, wherever it begins.
 
 }  // namespace
 
@@ -86,9 +87,7 @@ struct alignas(64) ValueCache::Bucket {
     }
   }
   void PrefetchWay(size_t way, size_t bytes) const {
-    if (!items[way]) return;
-    const char* item = reinterpret_cast<const char*>(items[way].get());
-    for (size_t at = 0; at < bytes; at += alignof(Bucket)) __builtin_prefetch(item + at);
+    if (items[way]) underway::Prefetch(items[way].get(), bytes);
   }
 
   Item::Owner Remove(size_t way) {
