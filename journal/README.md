@@ -87,7 +87,9 @@ The lists below say what each design note decided.
 - [Making requests cheap](design/foreground-speed.md): A busy leader rests briefly to make larger batches, and the work went by processor time for each operation.
 - [Serving requests in rounds](design/request-rounds.md): A network thread does like work together, and keeps memory on one core.
 - [Cheaper requests](design/cheaper-requests.md): Shapes are parsed and planned once, and writes keep the heads of index groups current.
-- [The leader's writes](design/write-lane.md): What limits them, three trials, and a plan.
+- [The write lane](design/write-lane.md): A round's writes gather, and share one log entry.
+- [Hot documents in transactions](design/hot-counters.md): Why a lock is held until the commit is known.
+- [Updates of large documents](design/large-updates.md): Their blocks are reused, and their copies remain.
 - [Pushing back](design/overload.md): A queue is limited to what its measured rate clears in the delay allowed.
 
 ## Moving data

@@ -66,12 +66,11 @@ With PyMongo, one request at a time, and messages by string keys that nothing wa
   those threads half idle and flushes taking 0.85 cores.
 - **TLS and logins** cost 39% more for each operation in one run (24.5 and 34.1 µs), where the aim was 15%. OpenSSL 3.0 has a sixth of the network threads' time.
 - **A `$set` in a document of 10 MB** spends 45% of its time in page faults, since jemalloc returns blocks of over 8 MiB at once. Raising that threshold saved 20 to 30%. It was left,
-  since freed messages would then stay resident for minutes.
+  since freed messages would then stay resident for minutes. [A later change](large-updates.md) raises it only for a while.
 
 ## Transactions
 
 `transaction_bench` is unchanged: 7,100 commits a second against 7,000 here, and 5,100 against 5,500 on the EPYC. A tenth of its transactions take one firm's counter, and each holds it for three round trips
 and a commit, about 1.4 ms. A lone client's whole transaction takes 1.2 ms, with two commits. So no saving of processor time can triple the rate.
 
-Passing the lock on when the commit is logged might, but the next `findAndModify` would then show a value that may never commit. Every answer is of committed
-data, so it was not built.
+[Hot documents in transactions](hot-counters.md) has the options.
