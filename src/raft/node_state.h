@@ -21,8 +21,8 @@ inline Term FirstTermOfNextEpoch(Term term) { return Term((EpochOf(term) + 1) <<
 // How long an unanswered request waits before it is made again.
 inline constexpr uint64_t kRetryTicks = 4;
 
-// Over a tenth of a second of work.
-inline constexpr uint64_t kLongReplayEntries = 20'000;
+// Over a tenth of a second of work on a busy set, whose entries each hold about ten writes.
+inline constexpr uint64_t kLongReplayEntries = 2'000;
 
 // Keeps a member that has yielded the lead from taking it back while another can lead.
 struct Backoff {
