@@ -131,6 +131,30 @@ TEST_F(ColumnsTest, AnyIndexOverAnyDocumentsIsTheOneThatWholeDocumentsGive) {
   }
 }
 
+TEST_F(ColumnsTest, AnOddDocumentAmongManyOfOneShapeGetsItsOwnEntry) {
+  test::RandomBson random(0);
+  db_->Change(catalog::CreateCollection{kNs, kFormat1});
+  std::vector<bson::Document> documents;
+  for (int id = 0; id < kDocuments; ++id) {
+    const char* fields =
+        !random.OneIn(40)
+            ? random.Pick({R"({"a": 1, "b": "x"})", R"({"a": -7, "b": "more than sixteen bytes"})"})
+            : random.Pick({R"({"b": "x", "a": 1})", R"({"a": 1.0, "b": "x"})", R"({"a": 1})",
+                           R"({"a": null, "b": "x"})", R"({"a": [1, 2], "b": "x"})", "{}"});
+    bson::Builder out;
+    out.Add("_id", id).AddAll(bson::FromJson(fields));
+    documents.push_back(out.Add("padding", bson::Binary{Padding(random)}).Finish());
+  }
+  db_->Put(kNs, documents);
+  store().Barrier();
+  for (const char* key : {R"({"a": 1, "b": 1})", R"({"b": -1, "a": 1})"}) {
+    const catalog::JobId job = StartBuild({Spec("odd", key)});
+    while (Advance()) ASSERT_FALSE(builder_->state().whole_documents);
+    ExpectTheDefinitionsEntries(job);
+    db_->Change(catalog::AbortJob{job});
+  }
+}
+
 // Few names and values, so that fields often pass through one array and keys often repeat.
 bson::OwnedValue ArrayField(test::RandomBson& random, int depth) {
   if (depth == 0 || random.OneIn(6)) {
