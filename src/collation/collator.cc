@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "collation/ascii_keys.h"
 
 namespace underway::collation {
 namespace {
@@ -32,7 +33,22 @@ void Collator::Close::operator()(UCollator* icu) const { ucol_close(icu); }
 Collator::Collator(Icu icu, bson::Document spec)
     : icu_(std::move(icu)),
       spec_(std::move(spec)),
-      looks_back_(spec_["backwards"].AsBool() || spec_["alternate"].AsString() == "shifted") {}
+      looks_back_(spec_["backwards"].AsBool() || spec_["alternate"].AsString() == "shifted") {
+  // A language's own rules may join letters, as in the Czech "ch".
+  UErrorCode status = U_ZERO_ERROR;
+  const char* const rules = ucol_getLocaleByType(icu_.get(), ULOC_ACTUAL_LOCALE, &status);
+  const bool standard = rules != nullptr && (*rules == '\0' || std::string_view(rules) == "root");
+  if (!standard || looks_back_ || spec_["numericOrdering"].AsBool() ||
+      spec_["strength"].AsInt32() > 3)
+    return;
+  ascii_ = std::make_unique<AsciiKeys>([this](std::string_view text) {
+    std::string key;
+    AppendSortKey(text, key);
+    return key;
+  });
+}
+
+Collator::~Collator() = default;
 
 // ICU's version of one collator has not always changed with its keys, so the library's counts too.
 std::string Collator::KeyVersion() const {
@@ -71,6 +87,7 @@ int Collator::CompareFields(bson::View a, bson::View b, bool named) const {
 
 // With the zero that ends it. Malformed UTF-8 counts as U+FFFD, as in a comparison.
 void Collator::AppendSortKey(std::string_view text, std::string& out) const {
+  if (ascii_ && ascii_->Append(text, out)) return;
   constexpr UChar32 kReplacement = 0xfffd;
   const auto bytes = static_cast<int32_t>(text.size());
   absl::FixedArray<UChar, 256> wide(text.size() + 1);

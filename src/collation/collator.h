@@ -20,6 +20,8 @@ struct UCollator;
 
 namespace underway::collation {
 
+class AsciiKeys;
+
 class Collator {
  public:
   struct Close {
@@ -29,6 +31,7 @@ class Collator {
 
   // See spec.h.
   Collator(Icu icu, bson::Document spec);
+  ~Collator();
 
   // With every option, as clients list it.
   bson::View spec() const { return spec_; }
@@ -50,6 +53,7 @@ class Collator {
   const Icu icu_;
   const bson::Document spec_;
   const bool looks_back_;  // What a mark counts for can depend on all that comes before it.
+  std::unique_ptr<const AsciiKeys> ascii_;  // May be null.
 };
 
 // Whether a collation can affect how it compares.

@@ -22,7 +22,7 @@ namespace {
 using bson::Type;
 using bson::View;
 
-// Each is kept for good, and takes about 2 KiB.
+// Each is kept for good, and takes a few KiB.
 constexpr size_t kMaxCollators = 4096;
 constexpr size_t kSpellingsPerThread = 64;
 

@@ -1,6 +1,7 @@
 #include "collation/collator.h"
 
 #include <gtest/gtest.h>
+#include <unicode/ucol.h>
 
 #include <random>
 
@@ -57,6 +58,44 @@ TEST(Collator, KeysOrderAsValuesCompare) {
             << testing::PrintToString(b.value().AsString());
       }
     }
+  }
+}
+
+void ExpectIcusKeys(const std::string& locale, int strength, bool case_level, int count) {
+  const Collator* const collator = Load(bson::Builder()
+                                            .Add("locale", locale)
+                                            .Add("strength", strength)
+                                            .Add("caseLevel", case_level)
+                                            .Add("caseFirst", "off")
+                                            .Finish());
+  UErrorCode status = U_ZERO_ERROR;
+  const Collator::Icu icu(ucol_open(locale.c_str(), &status));
+  ucol_setStrength(icu.get(), static_cast<UCollationStrength>(strength - 1));
+  ucol_setAttribute(icu.get(), UCOL_CASE_LEVEL, case_level ? UCOL_ON : UCOL_OFF, &status);
+  ucol_setAttribute(icu.get(), UCOL_CASE_FIRST, UCOL_OFF, &status);
+  std::mt19937 random(strength);
+  for (int i = 0; i < count; ++i) {
+    std::string text(random() % 90, ' '), buffer;
+    for (char& character : text) {
+      const int any = static_cast<int>(' ' + random() % 96);
+      character = static_cast<char>(i % 2 == 0 ? any : std::tolower(any));
+    }
+    const std::u16string wide(text.begin(), text.end());
+    char key[1024];
+    ucol_getSortKey(icu.get(), wide.c_str(), -1, reinterpret_cast<uint8_t*>(key), sizeof key);
+    ASSERT_EQ(collator->Fold(bson::OwnedValue::String(text), buffer).AsString(), key)
+        << locale << " " << strength << " " << text;
+  }
+}
+
+TEST(Collator, MakesIcusOwnKeysOfAsciiInEveryLocale) {
+  for (int strength = 1; strength <= 3; ++strength) {
+    for (const bool case_level : {false, true}) ExpectIcusKeys("en", strength, case_level, 3000);
+    for (const char* variant : {"search", "eor", "emoji"}) {
+      ExpectIcusKeys(fmt::format("en@collation={}", variant), strength, false, 1000);
+    }
+    for (int i = 0; i < ucol_countAvailable(); ++i)
+      ExpectIcusKeys(ucol_getAvailable(i), strength, false, 200);
   }
 }
 
