@@ -42,6 +42,7 @@ The lists below say what each design note decided.
 
 ## Queries
 
+- [Collations](design/collations.md): Strings are replaced by ICU's sort keys, documents stay keyed by bytes, and each member rebuilds an index that another ICU made.
 - [The query planner](design/query-planner.md): Every candidate plan is complete by itself. Dominated plans are dropped and the rest count keys in step, with no plan cache.
 - [One order for each query](design/one-order.md): A repeatable race picks the order that a sort leaves open, and any plan may deliver it.
 - [Query speed](design/query-speed.md): A long scan reads small pieces ahead on several threads and consumes them in order.

@@ -208,6 +208,27 @@ def test_dump_and_restore_keep_validators_and_views(members, tmp_path):
     assert contents() == before
 
 
+def test_dump_and_restore_keep_collations(members, tmp_path):
+    shop = members.client.shop
+    c = shop.create_collection("c", collation={"locale": "en", "strength": 2})
+    c.insert_one({"_id": "a"})
+    c.create_index("inherits", unique=True)
+    c.create_index("exact", collation={"locale": "simple"})
+    c.create_index("own", collation={"locale": "da", "strength": 2})
+    shop.create_collection("v", viewOn="c", collation={"locale": "fr", "strength": 1})
+
+    def contents():
+        return c.options(), c.index_information(), shop.v.options(), shop.v.find_one({"_id": "Á"})
+
+    before = contents()
+    run("mongodump", "--uri", members.full_uri, "--db", "shop", "--out", tmp_path / "dump")
+    for path in (tmp_path / "dump" / "shop").glob("*.metadata.json"):  # As MongoDB's are.
+        path.write_text(path.read_text().replace('"locale"', '"version":"57.1","locale"'))
+    members.client.drop_database("shop")
+    run("mongorestore", "--uri", members.full_uri, "--stopOnError", tmp_path / "dump")
+    assert contents() == before
+
+
 def test_export_and_import_keep_documents(members, invoices, tmp_path):
     source = ("--uri", members.full_uri, "--db", "shop", "--collection")
     path = tmp_path / "invoices.json"

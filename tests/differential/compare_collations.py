@@ -36,6 +36,11 @@ class Generator(compare_queries.Generator):
             return self.choice([*WORDS, None, 1, 2, True])
         return super().value(depth, arrays)
 
+    def operator(self, depth):
+        """MongoDB's index on _id misses matches of one pattern."""
+        operator = super().operator(depth)
+        return {"$regex": "^é"} if operator == {"$regex": "^é*"} else operator
+
     def word(self):
         return self.choice(WORDS)
 
@@ -85,10 +90,11 @@ class Generator(compare_queries.Generator):
         graph = {"startWith": "$s", "connectFromField": "s", "connectToField": "t", "maxDepth": 1}
         ranks = {"rank": {"$rank": {}}, "size": {"$sum": 1}}
         by_n = {"$sort": {"n": 1, "_id": 1}}
+        by_top = {"$sort": {"top": 1}}
         key = self.choice(["$s", "$l", {"s": "$s", "t": "$t"}])
         return self.choice(
             [
-                [{"$group": {"_id": key, "all": {"$addToSet": "$t"}, **totals}}, sizes, by_n],
+                [{"$group": {"_id": key, "all": {"$addToSet": "$t"}, **totals}}, sizes, by_top],
                 [{"$group": {"_id": "$s"}}, by_n],
                 [{"$group": {"_id": "$s", **totals}}, {"$match": {"_id": self.word()}}],
                 [{"$bucket": {"groupBy": "$s", "boundaries": ["a", "B", "d"], "default": 0}}],
@@ -181,7 +187,9 @@ def answer(database, command, firsts, transacts=False):
     if "cursor" in reply:
         rows = reply["cursor"]["firstBatch"]
         return json_util.dumps(folded(rows, firsts if "aggregate" in command else {}))
-    return json_util.dumps([reply.get(name) for name in ("n", "nModified", "value")])
+    # MongoDB's nModified counts a $push that changes nothing, so the documents are compared.
+    stored = list(database.c.find().sort("n")) if "updates" in command else None
+    return json_util.dumps([reply.get("n"), reply.get("value"), stored])
 
 
 def load(generator, ours, theirs, collations):

@@ -189,10 +189,13 @@ def test_what_an_older_member_could_not_apply_waits_for_its_upgrade(make_set, ol
     first.stop()
     start_with(first, BINARY)
     make_leader(members, first)
+    french = {"collation": {"locale": "fr"}}
     changes = [
         ("shop", {"collMod": "c", "validator": {"a": 1}}),
         ("shop", {"create": "v", "viewOn": "c"}),
         ("shop", {"createIndexes": "notes", "indexes": [{"key": {"memo": "text"}}]}),
+        ("shop", {"create": "french", **french}),
+        ("shop", {"createIndexes": "c", "indexes": [{"key": {"a": 1}, **french}]}),
         ("admin", {"renameCollection": "shop.c", "to": "shop.d"}),
     ]
     for database, change in changes:
