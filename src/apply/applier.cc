@@ -10,6 +10,7 @@
 #include "apply/pins.h"
 #include "base/metrics.h"
 #include "base/pool.h"
+#include "base/prefetch.h"
 #include "catalog/change.h"
 #include "effect/entry.h"
 #include "store/finished_indexes.h"
@@ -23,6 +24,10 @@ using store::Step;
 constexpr size_t kStepBytes = 4 << 20;
 // More shares than threads, so that a slow thread holds up little.
 constexpr size_t kSharesPerThread = 4;
+// With few cores a helper only takes a request's, so it waits until apply is far behind.
+constexpr int kManyCores = 8;
+constexpr size_t kLeastShare = 200;
+constexpr size_t kLeastShareOnFewCores = 1000;
 
 metrics::Counter applied_writes("underway_applied_writes_total", "Documents written by apply.");
 metrics::Histogram step_time("underway_apply_step_seconds", "Time to apply one run of writes.");
@@ -37,13 +42,14 @@ size_t IndexWeight(const effect::Write& write, size_t indexes) {
   return size - logged + indexes * size * size / 24 / kWorstToWeight;
 }
 
+size_t LeastShare(const store::Store& store) {
+  return store.scheduler().machine().threads() < kManyCores ? kLeastShareOnFewCores : kLeastShare;
+}
+
 // Another core has just written each entry.
-void Prefetch(std::string_view payload) {
-  constexpr size_t kLineBytes = 64;
+void PrefetchEntry(std::string_view payload) {
   constexpr size_t kMostBytes = 1280;
-  for (size_t at = 0; at < std::min(payload.size(), kMostBytes); at += kLineBytes) {
-    __builtin_prefetch(payload.data() + at, /*rw=*/0, /*locality=*/2);
-  }
+  Prefetch(payload.data(), std::min(payload.size(), kMostBytes));
 }
 
 // Null if the change is refused or changes nothing.
@@ -243,7 +249,7 @@ struct Applier::State {
 Applier::Applier(store::Store& store, int threads, size_t least_share)
     : state_(std::make_unique<State>(
           store, std::min(threads != 0 ? threads : store.scheduler().machine().threads(), 8),
-          least_share)) {}
+          least_share != 0 ? least_share : LeastShare(store))) {}
 
 Applier::~Applier() = default;
 
@@ -256,7 +262,7 @@ void Applier::Apply(std::span<const Committed> entries) {
   Position position = s.applied = s.store.Current()->position();
   for (const Committed& committed : entries) {
     CHECK(committed.position == ++position);
-    if (&committed != &entries.back()) Prefetch((&committed)[1].payload);
+    if (&committed != &entries.back()) PrefetchEntry((&committed)[1].payload);
     s.Take(committed);
     if (position != finished.awaited()) continue;
     s.FinishRun(position);

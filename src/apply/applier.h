@@ -18,7 +18,8 @@ class Applier {
  public:
   // A large batch is spread over `threads`, the caller included. 0: by the number of cores. Each
   // takes `least_share` changes or more: for fewer, waking it and waiting for it cost too much.
-  explicit Applier(store::Store& store, int threads = 0, size_t least_share = 200);
+  // 0 is likewise by the number of cores.
+  explicit Applier(store::Store& store, int threads = 0, size_t least_share = 0);
   ~Applier();
 
   // Applies consecutive entries, and returns once readers see them all. One thread at a time.

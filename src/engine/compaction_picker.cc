@@ -12,7 +12,7 @@ using Tables = std::span<const ListedTable>;
 
 // Each change of the tables holds up apply for a time that grows with their number. So tables grow
 // with the family, and there are a few thousand at most.
-constexpr uint64_t kRanges = 512;
+constexpr uint64_t kRanges = 256;
 // Of the last level: what may wait above it. More saves rewrites, and is used if the disk has room.
 constexpr double kLeastWaitingShare = 0.1;
 constexpr double kMostWaitingShare = 0.25;
@@ -24,6 +24,10 @@ constexpr double kWholeMergeRatio = 2;
 constexpr double kCheapRatio = 0.7;
 // A range with this many times its size above it is merged, however little waits elsewhere.
 constexpr double kSureGain = 3;
+// Above this many times its own size, level 0 first merges its new tables into piles.
+constexpr double kPilingRatio = 32;
+constexpr size_t kMostPiles = CompactionLimits::kLevel0Tables / 2;
+constexpr uint64_t kLeastFlushesPerPile = 3;
 constexpr uint64_t kMostRangesPerMerge = 8;
 constexpr uint64_t kBatchesPerLargeMerge = 4;
 constexpr uint64_t kCutsPerLeastTable = 16;
@@ -133,13 +137,34 @@ class Picker {
     return merge;
   }
 
+  // The newest tables of level 0, up to those that are all far larger.
+  Tables Unpiled() const {
+    const Tables all = levels_[0];
+    for (size_t count = all.size() / 3; count < all.size(); ++count) {
+      const auto largest = std::ranges::max_element(all.first(count), {}, &ListedTable::bytes);
+      const auto least = std::ranges::min_element(all.subspan(count), {}, &ListedTable::bytes);
+      if (least->bytes > kLeastFlushesPerPile * largest->bytes) return all.first(count);
+    }
+    return all;
+  }
+
+  bool Piles(const Merge& newest, double bytes_beneath) const {
+    // Level 0 is ordered by sequence numbers, and an ingested table's may be past a memtable's.
+    return bytes_beneath >
+               kPilingRatio * static_cast<double>(std::max(newest.bytes, batch_bytes_)) &&
+           levels_[0].size() - Unpiled().size() < kMostPiles && Fits(kMostPiles * newest.bytes) &&
+           std::ranges::none_of(levels_[0], &ListedTable::may_be_ingested);
+  }
+
   std::optional<Merge> FromLevel0() const {
     if (!Level0IsDue()) return std::nullopt;
     const Merge newest(levels_[0]);
     Merge merge = Gather(newest, 0);
     merge.Add(merge.Overlapping(levels_[last_]));
     const auto older = static_cast<double>(merge.bytes - newest.bytes);
-    if (older > kWholeMergeRatio * Weight(newest) || !Fits(merge.bytes)) merge = Sink(newest, 0);
+    if (older > kWholeMergeRatio * Weight(newest) || !Fits(merge.bytes)) {
+      merge = Piles(newest, older) ? Merge(Unpiled()) : Sink(newest, 0);
+    }
     return merge.busy ? std::nullopt : std::optional(merge);
   }
 
@@ -209,7 +234,9 @@ class Picker {
     }
     plan.long_running =
         merge.output != last_ && merge.bytes > 2 * kBatchesPerLargeMerge * batch_bytes_;
-    if (merge.output == last_) {
+    if (merge.output == 0) {
+      plan.table_bytes = UINT64_MAX;
+    } else if (merge.output == last_) {
       // Equal parts, so that a range which has grown a little does not shed a sliver.
       const uint64_t parts = merge.bytes / table_bytes_;
       plan.table_bytes = parts > 1 ? merge.bytes / parts : 2 * table_bytes_;

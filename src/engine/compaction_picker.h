@@ -4,6 +4,9 @@
 // range, the other levels are a stack of runs, newest on top. A new run takes a free level rather
 // than join a much larger one, runs merge several at a time, and the range with the most waiting
 // above it is merged whole. RocksDB's own picker rewrites a larger run at every level on the way.
+//
+// A large family needs a higher stack than there are levels, so level 0 holds its top: a few piles,
+// each merged from several flushes.
 #pragma once
 
 #include <cstdint>
@@ -20,6 +23,7 @@ struct ListedTable {
   uint64_t entries = 0;
   uint64_t tombstones = 0;  // Of those.
   bool busy = false;        // Another compaction has it.
+  bool may_be_ingested = false;
 };
 
 // Level 0 is listed newest first, and the others by key.

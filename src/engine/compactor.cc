@@ -4,6 +4,7 @@
 
 #include "engine/partitioner.h"
 #include "engine/properties.h"
+#include "runtime/task.h"
 
 namespace underway::engine {
 namespace {
@@ -50,8 +51,9 @@ bool Compactor::CompactOnce() {
   // Level 0 overlaps everything, so its compaction is divided instead.
   const bool alone = !levels[0].empty() && plan->tables[0] == levels[0][0].name;
   if (behind && !alone) Wake();
-  const bool done =
-      Run(*plan, (behind && alone) || plan->long_running ? threads_.most_threads() : 1);
+  const bool done = Run(*plan, plan->level != 0 && ((behind && alone) || plan->long_running)
+                                   ? threads_.most_threads()
+                                   : 1);
   lock.lock();
   for (const std::string& table : plan->tables) claimed_.erase(table);
   return done;
@@ -65,7 +67,8 @@ Levels Compactor::List() const {
     for (const rocksdb::SstFileMetaData& table : level.files) {
       levels[level.level].push_back({table.name, table.smallestkey, table.largestkey, table.size,
                                      table.num_entries, table.num_deletions,
-                                     table.being_compacted || claimed_.contains(table.name)});
+                                     table.being_compacted || claimed_.contains(table.name),
+                                     table.smallest_seqno == table.largest_seqno});
     }
   }
   return levels;
@@ -81,12 +84,16 @@ bool Compactor::Run(const CompactionPlan& plan, int threads) {
     return false;
   }
   if (!hooks_.begin(plan.bytes)) return false;
+  std::optional<runtime::Task> task;  // What writes level 0 is otherwise as urgent as a flush.
+  if (plan.level == 0 && hooks_.scheduler)
+    task.emplace(*hooks_.scheduler, runtime::Priority::kUpkeep);
   const Partitioning::Cuts cuts(plan.cuts, plan.least_cut_bytes);
   rocksdb::CompactionOptions options;
   options.compression = rocksdb::kDisableCompressionOption;  // As the family's.
   options.output_file_size_limit = plan.table_bytes;
   options.max_subcompactions = threads;
   const bool done = db_.CompactFiles(options, family_, plan.tables, plan.level).ok();
+  task.reset();
   hooks_.end();
   return done;
 }

@@ -13,6 +13,7 @@
 
 #include "base/pool.h"
 #include "engine/compaction_picker.h"
+#include "runtime/scheduler.h"
 
 namespace underway::engine {
 
@@ -23,6 +24,7 @@ class Compactor {
     // Before each compaction, with its bytes. It may wait, and false calls it off.
     std::function<bool(uint64_t)> begin = [](uint64_t) { return true; };
     std::function<void()> end = [] {};  // After it. RocksDB tells no listener.
+    runtime::Scheduler* scheduler = nullptr;
   };
 
   // It uses one of the threads while that keeps up.

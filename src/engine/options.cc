@@ -30,8 +30,30 @@ constexpr uint64_t kNeverFullBytes = uint64_t{32} << 30;
 constexpr uint64_t kLeastTombstoneRun = 16 << 10;  // Entries.
 constexpr uint64_t kMostTombstoneRun = 512 << 10;
 constexpr uint64_t kRewrittenBytesPerTombstone = 8 << 10;
+constexpr uint64_t kRewrittenKeysPerTombstone = 16;
 constexpr uint64_t kWholeFiltersBytes = 512 * kMiB;  // A smaller cache might not keep them.
 constexpr size_t kLeastBlockBytes = 4096;
+
+// A lookup passes a dozen young tables, which hold few of the keys. So their filters are finer.
+class FiltersByAge : public rocksdb::FilterPolicy {
+ public:
+  const char* Name() const override { return oldest_->Name(); }
+  std::string GetId() const override { return oldest_->GetId(); }
+  const char* CompatibilityName() const override { return oldest_->CompatibilityName(); }
+  rocksdb::FilterBitsBuilder* GetBuilderWithContext(
+      const rocksdb::FilterBuildingContext& table) const override {
+    return (table.is_bottommost ? oldest_ : young_)->GetBuilderWithContext(table);
+  }
+  rocksdb::FilterBitsReader* GetFilterBitsReader(const rocksdb::Slice& filter) const override {
+    return oldest_->GetFilterBitsReader(filter);
+  }
+
+ private:
+  static constexpr int kYoungBitsPerKey = 16;  // Wrong once in a thousand.
+  using Policy = std::unique_ptr<const FilterPolicy>;
+  const Policy oldest_{rocksdb::NewBloomFilterPolicy(BloomFilter::kBitsPerKey)};
+  const Policy young_{rocksdb::NewBloomFilterPolicy(kYoungBitsPerKey)};
+};
 
 class WarningLogger : public rocksdb::Logger {
  public:
@@ -111,7 +133,7 @@ rocksdb::ColumnFamilyOptions FamilyOptions(const FamilyTraits& traits,
 
   rocksdb::ColumnFamilyOptions options;
   if (traits.point_reads) {
-    table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(BloomFilter::kBitsPerKey));
+    table.filter_policy = std::make_shared<FiltersByAge>();
     table.partition_filters = true;
   }
   if (traits.point_reads && !traits.own_lookups) {
@@ -158,8 +180,11 @@ rocksdb::ColumnFamilyOptions FamilyOptions(const FamilyTraits& traits,
 void FitToSize(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
   uint64_t stored = 0;
   db.GetIntProperty(family, rocksdb::DB::Properties::kLiveSstFilesSize, &stored);
+  uint64_t keys = 0;
+  db.GetIntProperty(family, rocksdb::DB::Properties::kEstimateNumKeys, &keys);
   const uint64_t run =
-      std::clamp(stored / kRewrittenBytesPerTombstone, kLeastTombstoneRun, kMostTombstoneRun);
+      std::clamp(std::max(stored / kRewrittenBytesPerTombstone, keys / kRewrittenKeysPerTombstone),
+                 kLeastTombstoneRun, kMostTombstoneRun);
   const rocksdb::Options options = db.GetOptions(family);
   const auto collector = std::static_pointer_cast<rocksdb::CompactOnDeletionCollectorFactory>(
       options.table_properties_collector_factories.back());
@@ -167,8 +192,6 @@ void FitToSize(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
   collector->SetWindowSize(run);
 
   if (auto* filters = dynamic_cast<FilterChoice*>(options.table_factory.get())) {
-    uint64_t keys = 0;
-    db.GetIntProperty(family, rocksdb::DB::Properties::kEstimateNumKeys, &keys);
     filters->SetKeyCount(keys);
   }
 }

@@ -256,7 +256,8 @@ void Database::StartCompactors(int threads) {
             Postpone(bytes);
             return !damaged_ && !stopped_;
           },
-      .end = [this] { RefreshLookups(); }};
+      .end = [this] { RefreshLookups(); },
+      .scheduler = scheduler_.get()};
   for (const Family family : {Family::kDocuments, Family::kClustered}) {
     compactors_[static_cast<size_t>(family)] =
         std::make_unique<engine::Compactor>(*db_, handle(family), threads, hooks);

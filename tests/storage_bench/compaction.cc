@@ -162,6 +162,7 @@ class Model {
   // It leaves no compaction due.
   void Flush() {
     Require(db_->Flush({}), "flush");
+    db_->ReleaseSnapshot(db_->GetSnapshot());  // RocksDB then rewrites tables with none beneath.
     if (settings_.options.empty()) compactor_->Wake();
     while (!compactor_->idle() ||
            Property("rocksdb.compaction-pending") + Property("rocksdb.num-running-compactions")) {

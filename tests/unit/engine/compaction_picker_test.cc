@@ -53,6 +53,26 @@ TEST(CompactionPickerTest, NeverPutsAVersionBeneathAnOlderOne) {
   }
 }
 
+TEST(CompactionPickerTest, MakesPilesInLevel0OnlyAboveALargeFamily) {
+  Family small(6000);
+  Family large(60'000);
+  small.Churn(6000, 2);
+  large.Churn(6000, 2);
+  EXPECT_EQ(small.model.piles, 0);
+  EXPECT_GT(large.model.piles, 10);
+  EXPECT_LT(large.model.levels()[0].size(), CompactionLimits::kLevel0Tables);
+  large.ExpectNewestVersions();
+}
+
+TEST(CompactionPickerTest, MakesNoPileBesideAnIngestedTable) {
+  Levels levels(7);
+  levels[0].assign(CompactionLimits::kLevel0Tables, {"new", "a", "z", 100});
+  levels[6] = {{"oldest", "a", "z", uint64_t{1} << 40}};
+  EXPECT_EQ(PickCompaction(levels, {}).value().level, 0);
+  levels[0][0].may_be_ingested = true;
+  EXPECT_NE(PickCompaction(levels, {}).value().level, 0);
+}
+
 TEST(CompactionPickerTest, MovesTablesOfAscendingKeysWithoutRewritingThem) {
   const Family family(6000);
   EXPECT_LE(family.model.rewritten_bytes,

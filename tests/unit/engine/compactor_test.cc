@@ -71,5 +71,40 @@ TEST(CompactorTest, KeepsEveryNewestVersionBesideFlushesAndOtherCompactions) {
   }
 }
 
+TEST(CompactorTest, APileKeepsItsPlaceAmongTheFlushes) {
+  const test::TempDir directory;
+  const auto scheduler = std::make_shared<runtime::Scheduler>();
+  rocksdb::Options options(DatabaseOptions(*rocksdb::Env::Default(), 1, 2),
+                           FamilyOptions({.block_bytes = 4096, .scattered_updates = true},
+                                         NewBlockCache(1 << 20), 1 << 20, scheduler));
+  options.create_if_missing = true;
+  options.compression = rocksdb::kNoCompression;
+  rocksdb::DB* opened = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, directory.path(), &opened).ok());
+  const std::unique_ptr<rocksdb::DB> db(opened);
+  Compactor compactor(*db, db->DefaultColumnFamily(), 2,
+                      {.limits = [] { return CompactionLimits{.least_table_bytes = 4096}; },
+                       .scheduler = scheduler.get()});
+  rocksdb::WriteOptions unlogged;
+  unlogged.disableWAL = true;
+  for (int key = 0; key < kKeys; ++key) {
+    ASSERT_TRUE(db->Put(unlogged, KeyOf(key), std::string(300, 'v')).ok());
+  }
+  ASSERT_TRUE(db->CompactRange({}, nullptr, nullptr).ok());
+
+  for (int flush = 1; flush <= 12 + 11 + 2; ++flush) {
+    ASSERT_TRUE(db->Put(unlogged, KeyOf(flush), std::string(2000, 'w')).ok());
+    for (const int key : {0, kKeys - 1}) {
+      ASSERT_TRUE(db->Put(unlogged, KeyOf(key), std::to_string(flush)).ok());
+    }
+    ASSERT_TRUE(db->Flush({}).ok());
+    for (compactor.Wake(); !compactor.idle();) std::this_thread::yield();
+    std::string value;
+    ASSERT_TRUE(db->Get({}, KeyOf(0), &value).ok());
+    ASSERT_EQ(value, std::to_string(flush));
+  }
+  EXPECT_EQ(CountTables(*db, db->DefaultColumnFamily(), 0), 4);  // Two piles and two flushes.
+}
+
 }  // namespace
 }  // namespace underway::engine

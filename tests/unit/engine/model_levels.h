@@ -43,6 +43,7 @@ class ModelLevels {
   size_t tables() const { return records_.size(); }
   uint64_t stored_bytes = 0;
   uint64_t rewritten_bytes = 0;
+  int piles = 0;
   uint64_t largest_compaction_bytes = 0;
 
  private:
@@ -62,6 +63,7 @@ class ModelLevels {
     const uint64_t rest = stored_bytes -= plan.bytes;
     Write(std::move(merged), plan);
     if (!plan.moves) rewritten_bytes += stored_bytes - rest;
+    piles += plan.level == 0;
     largest_compaction_bytes = std::max(largest_compaction_bytes, plan.bytes);
   }
 

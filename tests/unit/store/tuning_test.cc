@@ -15,20 +15,21 @@ namespace {
 // Claims that every family has the given size.
 class SizedDb : public rocksdb::StackableDB {
  public:
-  SizedDb(rocksdb::DB* db, uint64_t bytes) : StackableDB(db), bytes_(bytes) {}
+  SizedDb(rocksdb::DB* db, uint64_t bytes, uint64_t keys)
+      : StackableDB(db), bytes_(bytes), keys_(keys) {}
 
   using StackableDB::GetIntProperty;
-  bool GetIntProperty(rocksdb::ColumnFamilyHandle* /*family*/, const rocksdb::Slice& /*name*/,
+  bool GetIntProperty(rocksdb::ColumnFamilyHandle* /*family*/, const rocksdb::Slice& name,
                       uint64_t* value) override {
-    *value = bytes_;
+    *value = name == Properties::kEstimateNumKeys ? keys_ : bytes_;
     return true;
   }
 
  private:
-  const uint64_t bytes_;
+  const uint64_t bytes_, keys_;
 };
 
-bool WantsCompaction(uint64_t family_bytes, int tombstones) {
+bool WantsCompaction(uint64_t family_bytes, int tombstones, uint64_t entry_bytes = 1000) {
   const test::TempDir dir;
   const Tuning tuning{Options()};
   rocksdb::Options options(tuning.ForDatabase(), tuning.ForFamily(Family::kSide));
@@ -36,7 +37,7 @@ bool WantsCompaction(uint64_t family_bytes, int tombstones) {
   options.disable_auto_compactions = true;
   rocksdb::DB* opened = nullptr;
   CHECK(rocksdb::DB::Open(options, dir.path(), &opened).ok());
-  SizedDb db(opened, family_bytes);
+  SizedDb db(opened, family_bytes, family_bytes / entry_bytes);
   engine::FitToSize(db, db.DefaultColumnFamily());
   for (int i = 0; i < tombstones; ++i) CHECK(db.Delete({}, fmt::format("{:016}", i)).ok());
   CHECK(db.Flush({}).ok());
@@ -49,6 +50,8 @@ TEST(TuningTest, ARunOfTombstonesIsCompactedOnlyIfLongForItsFamily) {
   EXPECT_TRUE(WantsCompaction(1 << 20, 20'000));
   EXPECT_FALSE(WantsCompaction(512 << 20, 20'000));
   EXPECT_TRUE(WantsCompaction(512 << 20, 70'000));
+  EXPECT_FALSE(WantsCompaction(16 << 20, 20'000, /*entry_bytes=*/16));
+  EXPECT_TRUE(WantsCompaction(16 << 20, 70'000, /*entry_bytes=*/16));
 }
 
 class LaterEnv : public rocksdb::EnvWrapper {
@@ -100,7 +103,7 @@ TEST(TuningTest, FiltersAreWholeOnlyWhileTheCacheCanKeepThemAll) {
        {std::pair(100'000'000, "fullfilter."), std::pair(1'200'000'000, "partitionedfilter.")}) {
     rocksdb::DB* opened = nullptr;
     ASSERT_TRUE(rocksdb::DB::Open(options, dir.path(), &opened).ok());
-    SizedDb db(opened, keys);
+    SizedDb db(opened, keys, keys);
     engine::FitToSize(db, db.DefaultColumnFamily());
     ASSERT_TRUE(db.Put({}, fmt::format("{:016}", ++key), "value").ok() && db.Flush({}).ok());
 
