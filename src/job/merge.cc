@@ -319,7 +319,7 @@ RoundLimits MergePass::LimitsFor(std::span<const Run> runs, uint64_t write_bytes
   const uint64_t least = BlockBytes(runs) + kWriterBytes + kWriterBlocks * largest;
   size_t workers =
       speed_.workers().value_or(runs.size() > kFewRuns ? DiskSpeed::kLeastWorkers : env_.Threads());
-  if (round_bytes_ != kNoLimit) {
+  if (write_bytes != kNoLimit) {
     // A round sees its limit only as pieces end, and no run is freed under an unfinished piece.
     workers = std::min(workers, std::max<size_t>(DiskSpeed::kLeastWorkers,
                                                  (cuts_.size() + 1) / kRoundsToFreeRuns));
@@ -383,15 +383,11 @@ void MergePass::Merge(std::span<const store::Target> targets,
   std::vector<std::string> cuts = cuts_;
   for (size_t slot = 0; slot < targets.size(); ++slot) cuts.push_back(SlotRange(slot).end);
   std::ranges::sort(cuts);
-  // Runs of references are far smaller than what is made from them.
-  const uint64_t referenced_bytes =
-      referenced == nullptr
-          ? 0
-          : referenced->snapshot().StoredBytes(referenced->layout().live.documents().prefix);
   RangeSet reach = left;
   reach.Remove({until, AllSlots().end});
+  // Runs of references are too small for their freeing to be worth ending a round.
   Round round(env_, reach.CutAt(cuts),
-              LimitsFor(runs.runs, std::max(round_bytes_, referenced_bytes / kRoundsToFreeRuns)));
+              LimitsFor(runs.runs, referenced != nullptr ? kNoLimit : round_bytes_));
   const double weight = env_.progress.Read().tally.EntryWeight();
   std::vector<store::TableWriter> tables;
   speed_.BeginRound();
