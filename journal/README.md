@@ -46,6 +46,8 @@ The lists below say what each design note decided.
 - [The query planner](design/query-planner.md): Every candidate plan is complete by itself. Dominated plans are dropped and the rest count keys in step, with no plan cache.
 - [One order for each query](design/one-order.md): A repeatable race picks the order that a sort leaves open, and any plan may deliver it.
 - [Query speed](design/query-speed.md): A long scan reads small pieces ahead on several threads and consumes them in order.
+- [Text indexes](design/text-indexes.md): Scores are in the entries' values, so a search is a merge in stored order, and a late member scans for the same answer.
+- [Marks, samples and windows](design/marks-samples-windows.md): An index records what it has never held, and a sample is drawn by rank.
 - [Validators, views and renames](design/validators-views-renames.md): Only the leader validates, a view is a prefix of stages, and a rename changes only the catalog.
 - [Counting shapes of query](design/query-shapes.md): Shapes are counted for each plan, from its parsed filter.
 - [Sums that do not depend on the scan](design/exact-sums.md): Sums are exact and rounded once, so the order of documents cannot change them.

@@ -153,6 +153,9 @@ def test_dump_and_restore_keep_documents_and_indexes(members, invoices, tmp_path
     invoices.create_index(
         [("firm", 1), ("issued", -1)], partialFilterExpression={"number": {"$gt": 9}}
     )
+    invoices.create_index(
+        [("firm", 1), ("$**", "text")], weights={"memo": 3}, default_language="de"
+    )
     before = digest(invoices), invoices.index_information()
     run("mongodump", "--uri", members.full_uri, "--out", tmp_path / "dump")
     invoices.delete_one({})

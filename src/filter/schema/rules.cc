@@ -16,7 +16,6 @@ using bson::Element;
 using bson::Rank;
 using bson::Type;
 using bson::Value;
-using bson::View;
 
 constexpr std::string_view kUnsupported[] = {"$ref",        "$schema", "default",
                                              "definitions", "format",  "id"};
