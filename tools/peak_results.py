@@ -17,6 +17,7 @@ def period_text(period: Report) -> str:
         return f"{text} p99.9 {own['p999Ms']:.1f}{wait}"
 
     waits = f"pause {period['longestWritePauseMs']:.0f} lag {period['longestApplyLagMs']:.0f}"
+    waits += f" delay {period['generatorDelayP99Ms']:.1f}"
     return f"{period['perSecond']:.0f}/s, {latency('read')}, {latency('write')}, {waits}"
 
 
@@ -34,8 +35,8 @@ def report_text(report: Report) -> str:
         pause = max(second["longestWritePauseMs"] for second in report["series"])
         text += f"; longest pause of all {pause:.0f}"
     counts = [f"{n} {report[n]}" for n in ("wrong", "failed", "retried", "unsent") if report[n]]
-    delay, stolen = (report["before"][field] for field in ("generatorDelayP99Ms", "stolenCores"))
-    generator = f"generator {report['generatorCores']:.1f} cores, delay {delay:.1f}"
+    stolen = report["before"]["stolenCores"]
+    generator = f"generator {report['generatorCores']:.1f} cores"
     return "; ".join([text, *counts, generator, f"{stolen:.2f} cores stolen"])
 
 
