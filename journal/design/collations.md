@@ -49,6 +49,17 @@ From `tools/compare_collated.py`, at `{locale: "en", strength: 2}`. One member, 
 
 The inserts wait for the disk, one at a time. Other locales, and mixed case at strength 3, get their keys from ICU, and were not timed.
 
+The table for ASCII, on 200,000 documents, in ms of the member's processor time for two requests. Each figure is the median (worst) of five alternating runs. The later binary also has other changes to builds.
+
+| Request | ICU alone (a09288b) | With the table |
+|---|--:|--:|
+| first 20 by name | 500 (510) | 320 (350) |
+| group by city | 340 (380) | 210 (220) |
+| build a unique index | 870 (980) | 510 (550) |
+
+Requests without a collation show no change beyond the noise, which was about 10%. Before and after, in the same units: ten scans 260 and 270, ten sorts 640 and 610, ten groups 720 and 720.
+4,000 reads by an index took 220 and 290 in a first series of five, and 420 and 390 in a second of eleven.
+
 ## Checks
 
-`tests/differential/compare_collations.py` ran 45,000 random requests beside MongoDB. The first difference of each seed was of one of three kinds, none from collations: `nModified` of a `$push` that changes nothing, MongoDB's index bounds for `/^é*/`, and groups that tie in the script's own sort. The script now avoids them.
+`tests/differential/compare_collations.py` ran 45,000 random requests beside MongoDB. The first difference of each seed was of one of three kinds, none from collations: `nModified` of a `$push` that changes nothing, MongoDB's index bounds for `/^é*/`, and groups that tie in the script's own sort. The script now avoids them, and the same 150 seeds then gave no difference.
