@@ -11,8 +11,8 @@ using bson::Type;
 using bson::Value;
 
 // Its address tells it from a document's own undefined.
-constexpr char kNoBytes = 0;
-constexpr Value kEmptyArrayKey(Type::kUndefined, {&kNoBytes, 0});
+constexpr char kNoBytes[] = "";
+constexpr Value kEmptyArrayKey(Type::kUndefined, kNoBytes);
 // Bounds the work of repeats: moves of one field by one element. Any one array takes fewer. Only
 // combinations past kMaxKeysPerDocument count, so that stored entries stay those of their document.
 constexpr size_t kMaxRepeatSteps = 16'000'000;
@@ -61,7 +61,7 @@ void ArrayExpansion::Expand(size_t frame, Visit visit) {
     ++combinations_;
     for (size_t i = 0; i < width_; ++i) {
       const Value value = slots_[frame + i].value;
-      if (value.bytes().data() != &kNoBytes) marks_ |= MarksOf(value, i);
+      if (value.bytes().data() != kNoBytes) marks_ |= MarksOf(value, i);
     }
     if (!visit(std::span(slots_).subspan(frame, width_))) unindexable_ = Unindexable::kTooManyKeys;
     return;

@@ -37,9 +37,9 @@ TextSource::TextSource(std::shared_ptr<const store::Snapshot> snapshot, std::str
       collection_(snapshot_->Find(ns)),
       query_(query),
       stats_(stats),
-      index_(TextMatch::IndexOf(collection_ ? &collection_->definition() : nullptr)),
+      index_(TextMatch::IndexOf(snapshot_->catalog().Find(ns))),
       place_(query.filter->FindText()),
-      match_(*query.filter, &collection_->definition()),
+      match_(*query.filter, snapshot_->catalog().Find(ns)),
       without_text_(query.filter->WithText({.op = Op::kOr})) {
   CheckIndexHasAllMatches();
   BindPrefix();

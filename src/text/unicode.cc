@@ -67,7 +67,7 @@ const Table& Common() {
 [[gnu::always_inline]] inline UChar32 Decode(std::string_view text, size_t& at) {
   const auto* const bytes = reinterpret_cast<const uint8_t*>(text.data());
   UChar32 c = 0;
-  U8_NEXT(bytes, at, text.size(), c);
+  U8_NEXT(bytes, at, text.size(), c);  // NOLINT(bugprone-inc-dec-in-conditions)
   return c;
 }
 
