@@ -28,7 +28,9 @@ def test_a_member_whose_copy_is_late_answers_alike_and_can_lead(make_set):
     job = start_build(members, case, 1000)
     with refused(27, "still being built"):
         members.client.shop.c.find_one(CAKE)
-    job.await_end()
+    job.limit(400)  # Too slow for the late member to finish while it replays the log.
+    for member in members.running():
+        job.await_phase(member, "done")
     job.limit(1)
     members.start()
     make_leader(members, late)
