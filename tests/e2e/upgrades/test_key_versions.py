@@ -35,7 +35,8 @@ def test_ready_and_unfinished_indexes_are_built_again(make_set, other_release):
     jobs = [building.build(BY_SERIAL, BY_FIRM, rate=1), migrating.migrate(2, rate=1)]
     for job in jobs:
         job.await_phase(member, "scan")
-    member.restart()
+    member.stop()  # After a kill, the indexes might be only in the log.
+    members.start()
     assert "built again" not in member.log()
 
     member.stop()
