@@ -9,6 +9,7 @@
 #include "command/audit.h"
 #include "command/client.h"
 #include "command/counters.h"
+#include "command/fetch_queue.h"
 #include "command/mirroring.h"
 #include "command/service.h"
 #include "command/transactions.h"
@@ -225,7 +226,8 @@ void Call::Enter(Pool& pool, Step step, bool brief) {
 void Call::CheckRoom(Pool& pool) const {
   // A getMore that is refused wastes all the work of its cursor.
   const bool delayed = pool.Overloaded(client_id_) && request_.command->name != "getMore";
-  if (delayed || pool.queued() >= service_.options().max_queued_requests) {
+  const size_t fetches = &pool == &service_.disk_pool() ? service_.fetches().waiting() : 0;
+  if (delayed || pool.queued() + fetches >= service_.options().max_queued_requests) {
     throw wire::OverloadError("too many long requests are waiting");
   }
 }

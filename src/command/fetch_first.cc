@@ -48,7 +48,7 @@ void FetchFirst(Call& call, void (*next)(Call&)) {
   Service& service = call.service();
   // Overload control has not judged these requests yet, so only a few may wait here.
   if (collection == nullptr || store::CachedDocuments(*collection).HasId(id_key) ||
-      service.fetches().waiting() >= service.options().max_queued_requests) {
+      service.fetches().waiting() >= service.options().max_queued_requests / 4) {
     return next(call);
   }
   engine::NoteDiskExpected();
