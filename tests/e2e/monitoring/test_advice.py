@@ -105,10 +105,13 @@ def test_slow_queries_are_logged_and_a_costly_shape_outlasts_many_cheap_ones(mak
     assert "slow query" not in members.members[0].log()[len(log) :]
 
 
-@pytest.mark.parametrize("rest", [{"a": []}, {}])
-def test_distinct_scans_when_its_index_cannot_skip_most_documents(db, rest):
+@pytest.mark.parametrize(("rest", "skips"), [({"a": []}, True), ({}, False)])
+def test_distinct_scans_only_when_its_index_cannot_skip_most_documents(db, rest, skips):
+    """A missing field shares its key with the null. An empty array shares its key with no value."""
     db.c.insert_many({"_id": i} | rest for i in range(30_000))
     db.c.insert_many([{"a": [1, 2]}, {"a": None}])
     db.c.create_index("a")
     assert db.c.distinct("a") == [None, 1, 2]
-    assert shapes(db)["{}"]["plan"] == "COLLSCAN"
+    shape = shapes(db)["{}"]
+    assert shape["plan"] == ("DISTINCT_SCAN a_1" if skips else "COLLSCAN")
+    assert (shape["docsExamined"] < 10) == skips
