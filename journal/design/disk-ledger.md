@@ -11,10 +11,13 @@ entries that it had room for (KB664). Another program could take the room that d
 | Each claim posts its need and its holdings as two numbers, and a line is the sum of the earlier needs | Chosen. It has no callbacks. Each holder already had a timer, and now sheds when it finds no room |
 | A reserve in a file without a name | Rejected. It vanishes when the member stops, which is when the store most needs it to open again |
 
-**The reserve** is the file `RESERVE`, as large as the memtables and the largest table. It is drawn a mebibyte at a time, only after a write has failed, and the write
+**The reserve** is the file `RESERVE`, as large as the memtables and the largest table, which may be [the one that they become](../bugs/kb955-reserve-trailed-the-tables.md). It is drawn a mebibyte at a time, only after a write has failed, and the write
 is then repeated at its own offset. Releasing it whenever the disk is low would hand it to the program that is filling the disk.
 
 **Apply waits** while the memtables hold half of what is free. A flush then lets the log be trimmed, so a long log is applied in little room, and a disk that is
 simply too small makes the member fall behind instead of exiting.
+
+**Checks outside a store** know no needs: the deleter of files, the first look at a start, and a log's own disk. They use the same order and margins through `RoomIn`.
+The log's share of a fifth, and each claim's estimate of what it will write, stay with their owners.
 
 **Not covered.** Preallocation means little on copy-on-write file systems and thin volumes. A log on a disk of its own has no reserve, since a full disk only delays it.

@@ -26,6 +26,7 @@ The old tables leave RocksDB as hard links. Deleting ranges inside it would not 
 |---|---|--:|--:|--:|
 | 2 million, to format 2 and back | Busy | 103; 96 | 1,020; 1,577 | 0 |
 | 8 million, to format 2 | Quiet | 28 | 2,547 | **1,431** |
+| 8 million, to format 2 and back, after the fix below | Quiet | 28; 27 | 793; 3,738 | 0 |
 
 Those requests were refused for lack of space, probably because the load had left gigabytes in level 0, all of which compactions claimed. Their claim is now at most 1 GiB and an eighth of the store.
 
@@ -41,6 +42,19 @@ With 3 million invoices and 20,000 writes a second on one member, the drains of 
 for 16 s of 58. Both runs were on a busy machine. The same trace showed 4.3 s of warming the cache on one thread, which now uses all workers.
 
 Five members at 120,000 operations a second migrated 3 million invoices in 41 and 32 s. The one run of 0.5.2 beside them took 142 s, but its host stole 14 of its 32 cores, so it gives no ratio.
+
+### At 60,000 writes a second
+
+Five members migrated 3 million invoices in 80 s. The followers scanned for 4 to 5 s and merged for 28 to 35, and the leader merged for 61. In a trace of a follower with 2 million, the steps between slices, which drain
+and flush, took about 13 s of 39. So the goal of a tenth for catching up is missed. That member used only 3.1 to 3.5 of its 5 cores for most of its merge, and the job's workers a sixth of that. This would fit the scheduler's least share, but was not confirmed.
+
+With 20,000 writes a second, members used 4.3 cores of 5, and the job's workers 35% of that. No function had over a tenth of the job's time. Merging references without the limit on a round's bytes, in slices twice as long,
+brought a follower from 17 s to 15 and the leader from 20 to 21, in one run each. That is no clear gain. The first change stays since it is less code. The longer slices do not, since they lengthen the drains.
+
+### The third write at 2 TB
+
+On paper. A worker's run is at most its share of the job's memory, or about 75 MB, and at most what it scans between two checkpoints. One merge reads 2,048 runs, so past about 150 GB the runs are merged twice.
+More memory alone does not end that: at 300 MB/s, 2 TB take over 2,000 rounds, each with a run for every worker. It needs one run for all workers of a round, and checkpoints that do not list every segment again. Neither is built.
 
 ## Format 2 in the order of `_id`
 
