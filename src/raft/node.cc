@@ -331,9 +331,11 @@ void Node::TakeEffects(Effects& effects) {
 }
 
 void Node::Tick(uint64_t wall_seconds) {
-  machine_->state.wall_seconds = wall_seconds;
+  OnClock(wall_seconds);
   machine_->Tick();
 }
+
+void Node::OnClock(uint64_t wall_seconds) { machine_->state.wall_seconds = wall_seconds; }
 
 void Node::Step(const MemberId& from, Message message) { machine_->Step(from, message); }
 

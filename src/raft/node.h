@@ -30,6 +30,8 @@ class Node {
 
   // Every kTickInterval. The wall clock only sets the time base of a founded or forced set.
   void Tick(uint64_t wall_seconds);
+  // Optional: the wall clock was corrected between two ticks.
+  void OnClock(uint64_t wall_seconds);
   void Step(const MemberId& from, Message message);
   // Optional: appends to `peer` were dropped, so resend without waiting for a timeout.
   void OnAppendsLost(const MemberId& peer);

@@ -189,6 +189,14 @@ void Driver::LookAtIndexes() {
   if (!store_.lacks_unique_index) store_.equipped_at = applied;
 }
 
+// The first second of a set that this member founds or forces now. A force must put the cluster
+// time past the last one given out, even if the clocks are behind it.
+uint64_t Driver::OpeningSeconds() const {
+  const uint64_t given =
+      time_base_ != 0 ? resources_.machine.stamps().ClusterTime(waits_.applied()) : 0;
+  return std::max<uint64_t>(tracker_.clock().ReachedMillis() / 1000, (given >> kSecondsShift) + 1);
+}
+
 void Driver::Tick() {
   const std::vector<MemberId> moving = transport_.PeersReceivingEntries();
   const Clock::duration read_wait = DiskWait::Longest(Clock::now());
@@ -198,16 +206,11 @@ void Driver::Tick() {
   store_.unique_since = machine.UniqueSince();
   store_.backlogged = retention_.Backlogged();
   store_.aside = tracker_.aside();
-  // A force must put the cluster time past the last one given out, even if the clocks are behind
-  // it.
-  const uint64_t given = time_base_ != 0 ? machine.stamps().ClusterTime(waits_.applied()) : 0;
-  const uint64_t seconds =
-      std::max<uint64_t>(tracker_.clock().ReachedMillis() / 1000, (given >> kSecondsShift) + 1);
   node_.Use([&](raft::Node& node) {
     node.OnStoreState(store_);
     for (const MemberId& peer : moving) node.OnAppendsMoving(peer);
     node.OnReadWait(read_wait / raft::kTickInterval);
-    node.Tick(seconds);
+    node.Tick(OpeningSeconds());
   });
   if (withdrawn_) {
     waits_.FailReads({Code::kNotPrimaryOrSecondary, "this member is behind: ask another"});
@@ -222,6 +225,7 @@ void Driver::Tick() {
 void Driver::Receive(const MemberId& from, Topic topic, const raft::Payload& body) {
   if (topic == Topic::kGossip) {
     tracker_.OnGossip(from, body.bytes());
+    node_.Use([&](raft::Node& node) { node.OnClock(OpeningSeconds()); });
   } else if (topic == Topic::kRoster) {
     // Another set learns that this address is no longer its member's.
     if (tracker_.IsOtherSet(namesakes_.OnRoster(from, body.bytes()))) Gossip(from);
@@ -234,10 +238,10 @@ void Driver::Receive(const MemberId& from, Topic topic, const raft::Payload& bod
   if (const auto* beat = std::get_if<raft::Heartbeat>(&message.body); beat && beat->line) {
     resources_.machine.SetNextToLead(!beat->line->empty() && beat->line->front() == options_.self);
   }
-  // The candidate needs it to count this member's vote, and may not be in this configuration.
-  if (const auto* vote = std::get_if<raft::VoteRequest>(&message.body); vote && vote->forced) {
-    Gossip(from);
-  }
+  // The candidate needs it to count this member's vote, and may not be in this configuration. A
+  // founder needs its voters' clocks before their votes, since its own clock may be wrong.
+  const auto* vote = std::get_if<raft::VoteRequest>(&message.body);
+  if (vote != nullptr && (vote->forced || time_base_ == 0)) Gossip(from);
   if (!force_veto_.Admits(from, message, ticks_) || !lost_writes_.Admits(message)) return;
   node_.Use([&](raft::Node& node) {
     if (!namesakes_.Admits(node, from, message)) return;

@@ -60,6 +60,7 @@ class Driver {
   Deadline KeepShortTimers();
   void Rest() const;
   void LookAtIndexes();
+  uint64_t OpeningSeconds() const;
   void Tick();
   void Receive(const MemberId& from, Topic topic, const raft::Payload& body);
   void Gossip(const MemberId& to);

@@ -60,6 +60,13 @@ def test_a_leader_with_a_wrong_clock_expires_only_what_is_old(make_set, shift, j
         assert now.timestamp() - 60 < stamp.time < time.time() + 2
 
 
+@pytest.mark.parametrize("attempt", range(6))
+def test_a_founder_with_a_fast_clock_hears_its_voters_clocks_first(make_set, attempt):
+    members = make_set(3, start=False)
+    shift_clock(members.members[attempt % 3], DAY)
+    assert write(members.start().client).time < time.time() + 2
+
+
 def test_a_slow_leader_writes_true_dates_while_a_member_is_down(make_set):
     members = make_set(3)
     slow, down = members.followers()
