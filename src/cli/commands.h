@@ -17,6 +17,7 @@ void AddDemo(CLI::App& app);
 void AddStatus(CLI::App& app);
 void AddIndex(CLI::App& app);
 void AddMigrate(CLI::App& app);
+void AddStatements(CLI::App& app);
 void AddJobs(CLI::App& app);
 void AddExpiry(CLI::App& app);
 void AddMirror(CLI::App& app);

@@ -1,4 +1,4 @@
-// `underway fleet status|index create|index replace|migrate`: the same work on every set of a file.
+// `underway fleet`: the same work on every set of a file.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/fleet_file.h"
 #include "cli/rollout.h"
+#include "cli/statement_task.h"
 #include "cli/status.h"
 #include "cli/tasks.h"
 
@@ -244,6 +245,10 @@ void AddFleet(CLI::App& app) {
                               "Replace an index on every set, stopping at the first failure");
   Add<FleetTask<MigrationTask>>(fleet, "migrate",
                                 "Migrate every set, stopping at the first failure");
+  Add<FleetTask<UpdateTask>>(fleet, "update",
+                             "Update documents on every set, stopping at the first failure");
+  Add<FleetTask<DeleteTask>>(fleet, "delete",
+                             "Delete documents on every set, stopping at the first failure");
 }
 
 }  // namespace underway::cli

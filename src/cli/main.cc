@@ -110,9 +110,9 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   app.option_defaults()->always_capture_default();
   app.footer("Exit codes: 0 done, 1 failed, 2 wrong command line.");
-  for (const auto add :
-       {AddServe, AddDev, AddStatus, AddIndex, AddMigrate, AddJobs, AddExpiry, AddMember, AddUser,
-        AddFleet, AddDashboard, AddBackup, AddArchive, AddMirror, AddBench, AddDemo})
+  for (const auto add : {AddServe, AddDev, AddStatus, AddIndex, AddMigrate, AddStatements, AddJobs,
+                         AddExpiry, AddMember, AddUser, AddFleet, AddDashboard, AddBackup,
+                         AddArchive, AddMirror, AddBench, AddDemo})
     add(app);
   ReadIntegersAsDecimal(app);
 

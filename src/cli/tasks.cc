@@ -59,10 +59,6 @@ bson::Document Pursue(Client& client, const Namespace& ns, std::optional<int64_t
   return entry.Add("id", *id).Add("done", false).Finish();
 }
 
-bson::Document OnlyJob(bson::View entry) {
-  return bson::Builder().OpenArray("jobs").Push(entry).Close().Finish();
-}
-
 // How many of the first collections migrate together. Small ones share their flushes. A large one
 // goes alone, which bounds the extra space.
 size_t GroupSize(Client& client, std::span<const Namespace> collections) {
@@ -187,9 +183,7 @@ bson::Document IndexTask::Definition() const {
 
 bson::Document IndexTask::Run(Client& client, const TaskObserver& observer, bool wait) const {
   const bson::Document index = Definition();
-  if (!Exists(client, ns())) {  // A misspelt name must not pass for a quick build.
-    Fail(Code::kNamespaceNotFound, "there is no collection {}", ns().Full());
-  }
+  RequireCollection(client, ns());
   const auto id = client::StartBuild(client, ns(), index, docs_per_second_);
   const std::string name(index["name"].AsString());
   RequireVisibility(client, ns(), name, hidden_);
@@ -302,6 +296,14 @@ std::vector<Namespace> CollectionsIn(Client& client, const std::string& scope) {
     Fail(Code::kNamespaceNotFound, "the database {} has no collections", scope);
   }
   return collections;
+}
+
+bson::Document OnlyJob(bson::View entry) {
+  return bson::Builder().OpenArray("jobs").Push(entry).Close().Finish();
+}
+
+void RequireCollection(Client& client, const Namespace& ns) {
+  if (!Exists(client, ns)) Fail(Code::kNamespaceNotFound, "there is no collection {}", ns.Full());
 }
 
 bson::Document FollowJob(Client& client, const std::string& ns, int64_t id,

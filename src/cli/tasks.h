@@ -73,6 +73,12 @@ class MigrationTask {
 // The collections of "DATABASE.COLLECTION", "DATABASE", or with an empty scope the whole set.
 std::vector<client::Namespace> CollectionsIn(client::Client& client, const std::string& scope);
 
+// A misspelt name must not pass for a quick job.
+void RequireCollection(client::Client& client, const client::Namespace& ns);
+
+// A task's result, of one entry.
+bson::Document OnlyJob(bson::View entry);
+
 // Waits for one job, as client::AwaitJob does, and returns its entry of a task's result.
 bson::Document FollowJob(client::Client& client, const std::string& ns, int64_t id,
                          const TaskObserver& observer, bson::View listed = {});

@@ -210,6 +210,7 @@ bson::Document DescribeStatement(const StatementProgress& progress) {
   const bool paused = progress.paused && !progress.finished_ms;
   out.Add("paused", paused).Add("docsPerSecond", progress.docs_per_second);
   if (paused && progress.restored) out.Add("note", "held since the restore: resume or abort it");
+  out.Add("digest", static_cast<int64_t>(progress.digest));
   if (progress.atomic) out.Add("atomic", true);
   if (progress.follows_forgotten) out.Add("earlierJobsForgotten", true);
   if (progress.error) {

@@ -1,0 +1,149 @@
+#include "cli/statement_task.h"
+
+#include <CLI/CLI.hpp>
+#include <future>
+#include <thread>
+
+#include "bson/fields.h"
+#include "bson/json.h"
+#include "cli/commands.h"
+#include "write/statement_record.h"
+
+namespace underway::cli {
+namespace {
+
+using bson::Element;
+using bson::Type;
+using client::Client;
+using client::Command;
+
+constexpr auto kPoll = std::chrono::milliseconds(50);
+
+// {u: operators or a pipeline}
+bson::Document ParseUpdate(const std::string& text) {
+  bson::Document update = bson::FromJson(R"({"u": )" + text + "}");
+  if (update.view().Count() != 1) throw CLI::ValidationError("the update must be one JSON value");
+  return update;
+}
+
+bson::View FieldsOf(bson::Value value) {
+  return value.is(Type::kDocument) ? value.AsView() : bson::View();
+}
+
+// Whether a second run leaves alone what the first has changed.
+bool BearsRepeating(bson::View filter, bson::Value update) {
+  const auto must_be_missing = [&](const Element& field) {
+    const bson::Value exists = FieldsOf(filter[field.name])["$exists"];
+    return !exists.missing() && !IsTruthy(exists);
+  };
+  if (update.is(Type::kArray)) {
+    // An expression may give no value, so one field cannot vouch for the others.
+    const bson::View fields = FieldsOf(FieldsOf(update.AsView().front().value)["$set"]);
+    return update.AsView().Count() == 1 && !fields.empty() &&
+           std::ranges::all_of(fields, must_be_missing);
+  }
+  // A positional path can pick another element the second time.
+  const auto is_plain = [](const Element& field) {
+    return field.name.find('$') == std::string_view::npos;
+  };
+  const auto marks = [&](const Element& field) {
+    return is_plain(field) && must_be_missing(field);
+  };
+  const auto is_idempotent = [&](const Element& change) {
+    constexpr std::string_view kNames[] = {"$set", "$unset",    "$rename", "$min",
+                                           "$max", "$addToSet", "$pull",   "$pullAll"};
+    return std::ranges::count(kNames, change.name) != 0 &&
+           std::ranges::all_of(FieldsOf(change.value), is_plain);
+  };
+  const bson::View changes = FieldsOf(update);
+  return std::ranges::any_of(FieldsOf(changes["$set"]), marks) ||
+         (!changes.empty() && std::ranges::all_of(changes, is_idempotent));
+}
+
+std::optional<int64_t> RunningJob(Client& client, const std::string& ns, uint64_t digest) {
+  const bson::Document listing = client.Run("admin", Command("listJobs", 1).Finish());
+  for (const Element& entry : ToArray(Field(listing.view(), "jobs"))) {
+    const bson::View job = ToDocument(entry);
+    if (ToString(Field(job, "ns")) == ns &&
+        bson::ExactInteger(job["digest"]) == static_cast<int64_t>(digest)) {
+      return ToInteger(Field(job, "id"));
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void DeleteTask::AddTo(CLI::App& command) {
+  command.add_option("collection", ns_, "DATABASE.COLLECTION")->required();
+  command.add_option("filter", filter_, "Which documents, as JSON")->required();
+  AddRateLimit(command, docs_per_second_);
+}
+
+void UpdateTask::AddTo(CLI::App& command) {
+  DeleteTask::AddTo(command);
+  command.add_option("update", update_.emplace(), "Operators or a pipeline, as JSON")->required();
+}
+
+void DeleteTask::Check() const {
+  client::Namespace::Parse(ns_);
+  const bson::Document filter = bson::FromJson(filter_);
+  if (!update_ || BearsRepeating(filter, ParseUpdate(*update_)["u"])) return;
+  throw CLI::ValidationError(
+      R"(a second run could change a document twice: have the update $set a field for which the )"
+      R"(filter has {"$exists": false}. A pipeline must be one $set, of such fields alone)");
+}
+
+bson::Document DeleteTask::Run(Client& client, const TaskObserver& observer, bool wait) const {
+  const client::Namespace ns = client::Namespace::Parse(ns_);
+  RequireCollection(client, ns);
+  const bson::Document filter = bson::FromJson(filter_);
+  const bson::Document update = update_ ? ParseUpdate(*update_) : bson::Document();
+  bson::Builder builder = Command(update_ ? "update" : "delete", ns.collection);
+  builder.Add("comment", write::kRunAsJob).OpenArray(update_ ? "updates" : "deletes");
+  builder.PushOpen().Add("q", filter.view());
+  update_ ? builder.AddAll(update).Add("multi", true) : builder.Add("limit", 0);
+  const bson::Document command = builder.Close().Close().Finish();
+  const uint64_t digest = write::StatementDigest({.filter = filter, .update = update["u"]}, {});
+
+  // The reply comes only at the end, so a second client waits for it. A job outlives that client.
+  std::optional<int64_t> id;
+  bson::Document reply;
+  client.Retry([&] {
+    id = RunningJob(client, ns_, digest);
+    if (id) return;
+    std::packaged_task<bson::Document(std::stop_token)> send(
+        [&, leader = client.Leader(), topology = client.topology()](const std::stop_token& stop) {
+          return Client(topology, stop).RunOn(leader, ns.database, command);
+        });
+    std::future<bson::Document> sent = send.get_future();
+    const std::jthread sender(std::move(send));
+    while (!id && sent.wait_for(kPoll) != std::future_status::ready) {
+      id = RunningJob(client, ns_, digest);
+    }
+    if (!id) reply = sent.get();
+  });
+
+  bson::Builder entry = Command("ns", ns_);
+  if (!id) {
+    const int64_t changed = ToInteger(Field(reply.view(), update_ ? "nModified" : "n"));
+    observer.say(fmt::format("{} {} documents at once.", update_ ? "Updated" : "Deleted", changed));
+    return OnlyJob(entry.Add("done", true).Finish());
+  }
+  try {
+    if (docs_per_second_ != 0) client::ControlJob(client, *id, "limit", docs_per_second_);
+  } catch (const Error& error) {
+    if (error.code() != Code::kIllegalOperation || RunningJob(client, ns_, digest) == id) throw;
+  }
+  observer.say(
+      fmt::format("Job {} changes {}. It goes on if this command is interrupted.", *id, ns_));
+  return OnlyJob(wait ? FollowJob(client, ns_, *id, observer)
+                      : entry.Add("id", *id).Add("done", false).Finish());
+}
+
+void AddStatements(CLI::App& app) {
+  Add<TaskCommand<UpdateTask>>(app, "update", "Update many documents, as a job if need be");
+  Add<TaskCommand<DeleteTask>>(app, "delete", "Delete many documents, as a job if need be");
+}
+
+}  // namespace underway::cli

@@ -1,0 +1,65 @@
+"""`underway update` and `delete`, on one set and on a fleet."""
+
+import json
+
+import pytest
+from harness import underway
+from statement_tools import ROWS, SMALL_ATOMIC, counts, load, slow_one
+
+UNMARKED = '{"raised": {"$exists": false}}'
+RAISE = '{"$inc": {"n": 1}, "$set": {"raised": true}}'
+
+
+def test_a_fleet_stops_at_a_failure_and_a_second_run_repeats_nothing(make_set, tmp_path):
+    sets = [make_set(1, SMALL_ATOMIC, name=f"set{i}") for i in range(3)]
+    collections = [load(each.client.shop.c) for each in sets]
+    collections[1].update_one({"_id": ROWS - 9}, {"$set": {"n": "text"}})
+    (tmp_path / "sets").write_text("\n".join(each.uri for each in sets))
+
+    def roll(*args):
+        flags = ("--sets", tmp_path / "sets", "--parallel", 1, "--json")
+        result = underway("fleet", *args, *flags, check=False)
+        return [each["state"] for each in json.loads(result.stdout)["sets"]]
+
+    assert roll("update", "shop.c", UNMARKED, RAISE) == ["done", "failed", "skipped"]
+    assert counts(collections[2]) == {0: ROWS}
+    collections[1].update_one({"_id": ROWS - 9}, {"$set": {"n": 0}})
+    assert roll("update", "shop.c", UNMARKED, RAISE) == ["done"] * 3
+    assert roll("delete", "shop.c", '{"_id": {"$gte": 10}}') == ["done"] * 3
+    twice = '[{"$set": {"twice": {"$multiply": ["$n", 2]}}}]'
+    assert roll("update", "shop.c", '{"twice": {"$exists": false}}', twice) == ["done"] * 3
+    for collection in collections:
+        assert counts(collection) == {1: 10}
+        assert collection.distinct("twice") == [2]
+    assert roll("delete", "shop.misspelt", "{}") == ["failed", "skipped", "skipped"]
+
+
+def test_a_second_run_joins_the_job_after_a_crash_and_sets_its_rate(make_set):
+    members = make_set(1, SMALL_ATOMIC)
+    collection = load(members.client.shop.c)
+    pipeline = json.dumps([{"$set": {"raised": slow_one(collection)}}])
+    update = ("update", "shop.c", UNMARKED, pipeline, "--uri", members.uri, "--docs-per-second")
+    underway(*update, 1, "--no-wait")
+    members.kill_all()
+    members.start()
+    underway(*update, 1_000_000)
+    [job] = [job for job in members.leader().jobs(all=True) if job["kind"] == "update"]
+    assert (job["phase"], job["resumes"], job["docsChanged"]) == ("done", 1, ROWS)
+    assert collection.count_documents({"raised": 1}) == ROWS
+
+
+@pytest.mark.parametrize(
+    ("query", "update"),
+    [
+        ("{}", RAISE),
+        (UNMARKED, '{"$inc": {"n": 1}}'),
+        ('{"lines": 0}', '{"$set": {"lines.$": 1}}'),
+        (UNMARKED, '[{"$set": {"raised": "$other", "n": {"$add": ["$n", 1]}}}]'),
+        (UNMARKED, "[]"),
+    ],
+)
+def test_an_update_that_does_not_bear_repeating_is_refused(shared_set, db, query, update):
+    db.c.insert_one({"_id": 1, "n": 0, "lines": [0, 0]})
+    result = underway("update", db.c.full_name, query, update, "--uri", shared_set.uri, check=False)
+    assert result.returncode != 0 and "twice" in result.stderr
+    assert db.c.find_one() == {"_id": 1, "n": 0, "lines": [0, 0]}
