@@ -170,8 +170,7 @@ class Archiver {
     const Contents contents = folder_.Scan(WarnOfDamage);
     // Pruning comes first, since the new base may need its room.
     const Contents::Expired expired = contents.ExpiredAfter(options_.keep.count());
-    folder_.Remove(expired);
-    if (!expired.bases.empty()) folder_.RemoveUnusedFiles();
+    if (folder_.Remove(expired)) folder_.RemoveUnusedFiles();
     if (needs_base_ || IsBaseDue(contents)) {
       TakeBase();
       folder_.RemoveUnusedFiles();

@@ -94,9 +94,9 @@ Contents::Expired Contents::ExpiredAfter(int64_t keep_ms) const {
     }
   }
   // A later slice stays even if no base leads to it: what it lacks may yet be put back.
-  const int64_t before_ms = std::min(cutoff_ms, bases_[oldest].time_ms);
+  expired.before_ms = std::min(cutoff_ms, bases_[oldest].time_ms);
   for (size_t i = 0; i < slices_.size(); ++i) {
-    if (!needed[i] && slices_[i].time_ms < before_ms) expired.slices.push_back(&slices_[i]);
+    if (!needed[i] && slices_[i].time_ms < expired.before_ms) expired.slices.push_back(&slices_[i]);
   }
   return expired;
 }

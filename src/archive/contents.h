@@ -69,6 +69,7 @@ class Contents {
   struct Expired {
     std::vector<const Base*> bases;
     std::vector<const Slice*> slices;
+    int64_t before_ms = 0;  // An earlier base has expired, even if its manifest is damaged.
   };
   // What no restore needs to a time within `keep_ms` of the latest. No machine's clock counts, so
   // an archive that has stopped growing also stops expiring.

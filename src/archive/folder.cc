@@ -213,8 +213,15 @@ void Folder::AddBase(const Base& base) const {
   Add(root_ / kBases / NameOf(base.time_ms, manifest.bytes()), manifest.bytes());
 }
 
-void Folder::Remove(const Contents::Expired& expired) const {
+bool Folder::Remove(const Contents::Expired& expired) const {
   for (const Base* base : expired.bases) fs::remove(root_ / kBases / base->name);
+  bool removed_base = !expired.bases.empty();
+  for (const std::string& name : List(root_ / kBases)) {
+    const auto numbers = ParseName<2>(name);
+    if (numbers && std::cmp_less(numbers->front(), expired.before_ms)) {
+      removed_base |= fs::remove(root_ / kBases / name);
+    }
+  }
   log::Disk::Real().SyncDirectory(root_ / kBases);
   std::set<fs::path> hours;
   for (const Slice* slice : expired.slices) {
@@ -223,6 +230,7 @@ void Folder::Remove(const Contents::Expired& expired) const {
   }
   std::error_code not_empty;
   for (const fs::path& hour : hours) fs::remove(hour, not_empty);
+  return removed_base;
 }
 
 void Folder::RemoveUnusedFiles() const {

@@ -38,7 +38,8 @@ class Folder {
   std::filesystem::path BeginFile(const SavedFile& file) const;
   void AddFile(const SavedFile& file) const;
   void AddBase(const Base& base) const;
-  void Remove(const Contents::Expired& expired) const;
+  // Returns whether a base was among them.
+  bool Remove(const Contents::Expired& expired) const;
   // Removes the files that no manifest names. No base may be under way.
   void RemoveUnusedFiles() const;
 

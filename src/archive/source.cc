@@ -36,12 +36,20 @@ const std::string& Source::Choose() {
   return member_ = chosen != choices.end() ? *chosen : choices.front();
 }
 
-Batch Source::ReadAfter(Point point) try {
-  return Read(member_, point);
-} catch (const Error& error) {
-  if (error.code() != Code::kChangeStreamHistoryLost) throw;
+Batch Source::ReadAfter(Point point) {
   // A gap cannot be undone, so it takes the leader's word.
-  return Read(client_.Leader(), point);
+  for (bool of_leader = false;; of_leader = true) {
+    try {
+      Batch batch = Read(of_leader ? client_.Leader() : member_, point);
+      history_.Reset();
+      return batch;
+    } catch (const Error& error) {
+      if (!history_.IsLost(error)) throw;
+      if (!of_leader) continue;
+      history_.Reset();
+      Fail(Code::kChangeStreamHistoryLost, "{}", error.what());
+    }
+  }
 }
 
 Batch Source::Read(const std::string& member, Point point) {

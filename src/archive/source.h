@@ -5,6 +5,7 @@
 
 #include "archive/contents.h"
 #include "client/client.h"
+#include "client/history_watch.h"
 #include "raft/entry.h"
 
 namespace underway::archive {
@@ -55,6 +56,7 @@ class Source {
   SetGuard& guard_;
   std::string member_;
   bool failed_ = false;
+  client::HistoryWatch history_;
 };
 
 }  // namespace underway::archive

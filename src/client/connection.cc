@@ -27,8 +27,10 @@ constexpr int kPatienceMillis = 50;
 
 [[noreturn]] void Throw(bson::View failure) {
   const auto code = bson::ExactInteger(failure["code"]);
-  Fail(code ? static_cast<Code>(*code) : Code::kOperationFailed, "{}",
-       bson::Optional(failure, "errmsg", bson::ToString).value_or("the server gave no reason"));
+  const auto message = bson::Optional(failure, "errmsg", bson::ToString);
+  throw Error(code ? static_cast<Code>(*code) : Code::kOperationFailed,
+              std::string(message.value_or("the server gave no reason")),
+              std::string(failure.bytes()));
 }
 
 uint64_t TimestampOrZero(bson::Value value) {

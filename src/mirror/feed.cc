@@ -21,6 +21,7 @@ constexpr size_t kMaxBytes = 8 << 20;
 constexpr size_t kIdOverheadBytes = 80;
 // An idle MongoDB logs something every 10 to 20 s.
 constexpr int64_t kLongestSilenceMs = 21'000;
+constexpr Code kCappedPositionLost{136};
 constexpr auto kRetryPause = std::chrono::milliseconds(50);
 
 // Both kinds of token begin with a tag and the cluster time, in hexadecimal.
@@ -60,11 +61,6 @@ bool Feed::HasChanges() const {
   return changes_ && std::ranges::count(lanes_, uint64_t{0}, &Lane::passed) == 0;
 }
 
-bool Feed::HasLostHistory(const Error& error) {
-  constexpr Code kCappedPositionLost{136};
-  return error.code() == Code::kChangeStreamHistoryLost || error.code() == kCappedPositionLost;
-}
-
 std::optional<Changes> Feed::Take(Clock::duration patience) {
   std::unique_lock lock(mutex_);
   changed_.wait_for(lock, patience, [this] { return HasChanges() || error_; });
@@ -86,11 +82,12 @@ void Feed::Run(size_t lane, const std::stop_token& stop) {
     try {
       Follow(lane, source, stop);
     } catch (const Error& error) {
-      if (client::MayRetry(error) || error.code() == Code::kCursorNotFound ||
-          error.code() == Code::kCursorKilled || error.code() == Code::kInterrupted)
+      const bool lost = error.code() == kCappedPositionLost || lanes_[lane].history.IsLost(error);
+      if (!lost && (client::MayRetry(error) || error.code() == Code::kCursorNotFound ||
+                    error.code() == Code::kCursorKilled || error.code() == Code::kInterrupted))
         continue;
       const std::lock_guard lock(mutex_);
-      error_ = error;
+      error_ = lost ? Error(Code::kChangeStreamHistoryLost, error.what()) : error;
       changed_.notify_all();
       return;
     }
@@ -130,6 +127,7 @@ void Feed::Keep(Lane& lane, const client::Cursor& cursor, const std::stop_token&
   lane.as_of_ms = std::min(now_ms, static_cast<int64_t>(passed >> 32) * 1000 -
                                        source_.clock_ahead_ms + kLongestSilenceMs);
   for (const bson::Element& event : cursor.batch()) Keep(lane, ToDocument(event), changes);
+  if (passed > lane.passed) lane.history.Reset();
   lane.token = bson::Document(token);
   lane.passed = passed;
   changed_.notify_all();

@@ -7,6 +7,7 @@
 #include <optional>
 #include <thread>
 
+#include "client/history_watch.h"
 #include "mirror/state.h"
 
 namespace underway::mirror {
@@ -35,14 +36,13 @@ class Feed {
   // outlasts failovers, but throws any other error of the stream.
   std::optional<Changes> Take(Clock::duration patience);
 
-  static bool HasLostHistory(const Error& error);
-
  private:
   // A stream of a share of the changes. Their order does not matter.
   struct Lane {
     bson::Document token;
     uint64_t passed = 0;
     int64_t as_of_ms = 0;
+    client::HistoryWatch history;  // Its thread's alone.
   };
 
   bool HasChanges() const;

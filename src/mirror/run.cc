@@ -139,7 +139,8 @@ class Runner {
             "{}",
             error.what());
       }
-      if (!Feed::HasLostHistory(error)) throw Halt("cannot follow the source: {}", error.what());
+      if (error.code() != Code::kChangeStreamHistoryLost)
+        throw Halt("cannot follow the source: {}", error.what());
       checkpoint_ = {source_.CommittedTime()};
       feed_.reset();
       copier_.CopyAllAgain(checkpoint_.time);

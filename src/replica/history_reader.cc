@@ -1,6 +1,7 @@
 #include "replica/history_reader.h"
 
 #include "base/logging.h"
+#include "bson/builder.h"
 
 namespace underway::replica {
 
@@ -89,7 +90,8 @@ std::vector<raft::Entry> HistoryReader::Fetch(Position first, size_t max_bytes, 
       }
       failure = Error(Code::kHostUnreachable,
                       fmt::format("{}, on this member. {} may have the entry, but cannot say: {}",
-                                  own.what(), member.id, error.what()));
+                                  own.what(), member.id, error.what()),
+                      bson::Builder().Add("historyInDoubt", true).FinishBytes());
     }
   }
   if (entries.empty()) throw Error(failure);

@@ -205,12 +205,15 @@ def test_bases_share_their_files_and_an_older_one_stands_in(make_set, tmp_path):
     assert notes(archive.restore(make_set, at)) == [1]
 
 
-def test_pruning_leaves_the_newest_base_and_its_log(make_set, tmp_path):
+@pytest.mark.parametrize("damaged", [False, True])
+def test_pruning_leaves_the_newest_base_and_its_log(make_set, tmp_path, damaged):
     members = make_set(1)
     with Archive(tmp_path / "archive", members.uri) as archive:
         old = archive.reach()
     first = {*archive.files("bases"), *archive.files("slices")}
     first_files = set(archive.files("files"))
+    if damaged:
+        min(archive.files("bases")).write_text("damaged")
     archive.flags = [*EACH_SECOND, "--keep-hours", "0"]
     with archive:
         note(members, 1)
