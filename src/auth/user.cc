@@ -42,8 +42,10 @@ Role::Role(std::string_view name, std::string_view database) : name(name), datab
   const KnownRole* known = std::ranges::find(kRoles, name, &KnownRole::name);
   const bool on_admin = database == kAdminDatabase;
   if (known == std::end(kRoles) || (known->only_on_admin && !on_admin)) {
-    Fail(Code::kRoleNotFound, "there is no role {}@{}; use read, readWrite or admin", name,
-         database);
+    Fail(Code::kRoleNotFound,
+         "there is no role {}@{}; use one such as read, readWrite or admin. rolesInfo with "
+         "showBuiltinRoles lists them",
+         name, database);
   }
   level = known->level;
   every_database = known->only_on_admin || (on_admin && level == Level::kAdmin);

@@ -22,18 +22,49 @@ std::string NameIn(bson::Value value) {
   return std::string(value.AsString().size() > kMaxNameBytes ? "(too long)" : value.AsString());
 }
 
+// Of a name, a key, or a document that holds either.
+std::string IndexIn(bson::Value value) {
+  if (!value.is(bson::Type::kDocument)) return NameIn(value);
+  bson::View key = value.AsView();
+  if (key["name"].is(bson::Type::kString)) return NameIn(key["name"]);
+  for (const bson::Value inner : {key["key"], key["keyPattern"]}) {
+    if (inner.is(bson::Type::kDocument)) key = inner.AsView();
+  }
+  if (key.bytes().size() > kMaxNameBytes) return "(too long)";
+  std::string fields;
+  for (const bson::Element& field : key)
+    fields.append(fields.empty() ? "on " : " and ") += field.name;
+  return fields;
+}
+
 // The names of indexes, between commas.
 std::string NamesIn(bson::Value value) {
-  if (!value.is(bson::Type::kArray)) return NameIn(value);
+  if (!value.is(bson::Type::kArray)) return IndexIn(value);
   std::string names;
   size_t count = 0;
   for (const bson::Element& each : value.AsView()) {
     if (count++ > 0) names += ", ";
     if (count > kMaxNames) return names + "...";
-    names +=
-        NameIn(each.value.is(bson::Type::kDocument) ? each.value.AsView()["name"] : each.value);
+    names += IndexIn(each.value);
   }
   return names;
+}
+
+// Where a rename, an $out or a $merge writes.
+std::string DestinationIn(bson::View body) {
+  bson::Value to = body["to"];
+  if (const bson::Value stages = body["pipeline"];
+      body.front().name == "aggregate" && stages.is(bson::Type::kArray)) {
+    for (const bson::Element& each : stages.AsView()) {
+      if (!each.value.is(bson::Type::kDocument)) continue;
+      const bson::Element stage = each.value.AsView().front();
+      if (stage.name == "$out" || stage.name == "$merge") to = stage.value;
+    }
+  }
+  if (to.is(bson::Type::kDocument) && !to.AsView()["into"].missing()) to = to.AsView()["into"];
+  if (!to.is(bson::Type::kDocument)) return NameIn(to);
+  const std::string database = NameIn(to.AsView()["db"]);
+  return database + (database.empty() ? "" : ".") + NameIn(to.AsView()["coll"]);
 }
 
 std::string IdOf(const auth::User* user) {
@@ -48,7 +79,7 @@ void LogCommand(const Call& call, std::string_view event, const std::optional<Er
                    {"command", request.command->name},
                    {"db", request.database},
                    {"target", NameIn(body.front().value)},
-                   {"to", NameIn(body["to"])},
+                   {"to", DestinationIn(body)},
                    {"action", NameIn(body["action"])},
                    {"indexes", NamesIn(body["indexes"]) + NamesIn(body["index"])},
                    {"error", error ? CodeName(error->code()) : ""}});

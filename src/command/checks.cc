@@ -126,7 +126,7 @@ std::vector<Command> CheckCommands() {
        Need::kRead,
        {"collections", "docsPerSecond"}},
       {"findDuplicates", InCheckPool<FindDuplicates>, Kind::kInspect, Need::kRead, {"index"}},
-      {"pinSnapshot", PinSnapshot, Kind::kChange, Need::kAdmin, {}, "", kRoutine},
+      {"pinSnapshot", PinSnapshot, Kind::kChange, Need::kArchive, {}, "", kRoutine},
   };
 }
 

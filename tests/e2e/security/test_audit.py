@@ -22,6 +22,9 @@ def test_logins_denials_changes_grants_and_backups_are_logged(make_set, tmp_path
     clerk.c.create_index("a", name="by_a", partialFilterExpression={"iban": "secret-5"})
     with refused(27):
         clerk.c.drop_index(HOSTILE)
+    clerk.command("dropIndexes", "c", index={"a": 1})
+    clerk.c.aggregate([{"$out": "totals"}])
+    clerk.c.aggregate([{"$merge": {"into": {"db": "shop", "coll": "sums"}}}])
     clerk.c.rename("d")
     clerk.d.find_one({"iban": "secret-6"})
     underway("backup", tmp_path / "backup", "--uri", root_uri(members))
@@ -42,6 +45,9 @@ def test_logins_denials_changes_grants_and_backups_are_logged(make_set, tmp_path
         ("asked", "shop.clerk", {"command": "createIndexes", "indexes": "by_a"}),
         ("done", "shop.clerk", {"command": "createIndexes", "indexes": "by_a"}),
         ("failed", "shop.clerk", {"indexes": HOSTILE, "error": "IndexNotFound"}),
+        ("done", "shop.clerk", {"command": "dropIndexes", "indexes": "on a"}),
+        ("done", "shop.clerk", {"command": "aggregate", "to": "totals"}),
+        ("done", "shop.clerk", {"command": "aggregate", "to": "shop.sums"}),
         ("done", "shop.clerk", {"target": "shop.c", "to": "shop.d"}),
         ("done", "admin.root", {"command": "openCheckpoint"}),
     ]:

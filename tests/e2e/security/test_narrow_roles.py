@@ -3,7 +3,8 @@
 import uuid
 
 import pytest
-from locked_set import make_locked_set
+from harness import underway
+from locked_set import make_locked_set, root_uri
 from pymongo.errors import OperationFailure
 
 GROUPS = {
@@ -72,6 +73,14 @@ def test_a_narrow_role_allows_its_own_commands_and_no_others(members, role, data
     for group, commands in GROUPS.items():
         for command in commands:
             assert may_run(client, *command) == (group in allowed), command
+
+
+@pytest.mark.parametrize("role", ["archive", "backup"])
+def test_the_roles_for_backups_take_one(members, role, tmp_path):
+    members.client.admin.command("createUser", role, pwd="secret", roles=[role])
+    uri = f"mongodb://{role}:secret@" + root_uri(members).rpartition("@")[2]
+    underway("backup", tmp_path / "backup", "--uri", uri)
+    assert any((tmp_path / "backup" / "store").iterdir())
 
 
 def test_a_user_who_only_writes_documents_commits_transactions(members):
