@@ -112,13 +112,16 @@ bool IsRecordKey(std::string_view key) {
          key.size() == 2 * kSessionIdBytes + sizeof(uint32_t);
 }
 
-void CheckResults(Reader in) {
-  while (!in.done()) {
+// Returns their number.
+size_t CheckResults(Reader in) {
+  size_t count = 0;
+  for (; !in.done(); ++count) {
     const StatementResult result = GetResult(in);
     if (result.image) bson::Validate(result.image->bytes());
     if (result.error && !result.error->details().empty()) bson::Validate(result.error->details());
     bson::Validate(bson::Builder().Add("_id", result.upserted_id.value()).FinishBytes());
   }
+  return count;
 }
 
 struct Record {
@@ -257,10 +260,14 @@ void StageImported(Draft& draft, const std::string& key, std::string_view record
   if (!IsRecordKey(key)) Fail(Code::kBadValue, "that is not the key of a write's result");
   Reader in(record);
   Header header = GetHeader(in);
-  CheckResults(in);
+  const size_t results = CheckResults(in);
   if (const auto own = draft.GetSession(key)) {
     Reader own_in(*own);
-    if (GetHeader(own_in).txn_number >= header.txn_number) return;
+    const int64_t own_number = GetHeader(own_in).txn_number;
+    // A write that a block refused here may since have run on the other set.
+    const bool superseded = own_number == header.txn_number && ExportedPart(key, *own) != *own &&
+                            results >= CheckResults(own_in);
+    if (own_number >= header.txn_number && !superseded) return;
   }
   header.written_after = draft.basis().snapshot->position();
   draft.StageSession(key, Encode(header).append(in.rest()));

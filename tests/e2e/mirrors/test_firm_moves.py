@@ -173,6 +173,9 @@ def test_a_write_that_is_retried_across_the_move_runs_once(make_set, make_mirror
             return db.command("findAndModify", "c", new=True, session=session, **fields)["value"]
 
     mirror.start().following()
+    wait_until(lambda: new.c.find_one(1), "the copy")
+    with refused(BLOCKED):
+        increment(new, 10)
     assert increment(old, 10)["n"] == 1
     mirror.finish()
     assert increment(new, 10)["n"] == 1
