@@ -71,7 +71,8 @@ void Leader::CheckQuorumRemains(const Config& next) const {
     const bool works = peer == nullptr ? node_.log.durable() >= roll_call_
                                        : CanLead(*peer) && !FarBehind(*peer) &&
                                              peer->progress().match.any >= roll_call_;
-    if (!works) unable.push_back(voter);
+    const bool aside = peer == nullptr ? node_.store.aside : peer->progress().condition.aside;
+    if (!works || aside) unable.push_back(voter);
   }
   const bool one_can_lead = std::ranges::any_of(voters, [&](const MemberId& voter) {
     return next.PriorityOf(voter) > 0 && !Contains(unable, voter);
@@ -79,7 +80,7 @@ void Leader::CheckQuorumRemains(const Config& next) const {
   if (one_can_lead && voters.size() - unable.size() >= MajorityOf(voters.size())) return;
   Fail(Code::kNodeNotFound,
        "that would stop the set, since too few of the remaining members work. Down or catching "
-       "up: {}. Start or remove those first",
+       "up: {}. Start or remove those first, or wait if they are migrating in place",
        fmt::join(unable, ", "));
 }
 
