@@ -22,8 +22,8 @@ The lists below say what each design note decided.
 
 - [Applying the log on several threads](design/apply.md): A batch is reduced to one change for each document, and every thread writes its own part.
 - [Applying before the member's own sync](design/apply-before-sync.md): A member applies up to 16 MiB past its durable log, and waits for the log before each flush.
-- [Compacting documents](design/compaction.md): Our own picker writes a fifth less than levels, in a quarter of the tables. Only storing changes apart would reach the goal.
-- [Reading a document that is not in memory](design/cold-reads.md): Fetch it before its request runs, since unwinding and the second run cost more than the pool.
+- [Compacting documents](design/compaction.md): Our own picker writes a fifth less than levels, in a quarter of the tables. Piles in level 0 save a fifth more in a simulation. Storing changes apart would cost more in reads than it saves.
+- [Reading a document that is not in memory](design/cold-reads.md): Fetch it before its request runs, since unwinding and the second run cost more than the pool. Then look it up without RocksDB, in batches.
 - [Tuning the store](design/storage-tuning.md): A cache of the latest values and a lock-free block cache won. Smaller blocks and no compression lost.
 - [The key encoding](design/key-encoding.md): A number's key is its whole part, then the double below it, then digits only if needed.
 - [Column files](design/column-files.md): Each table has a file of columns beside it, and a scan of that file gives documents cut down to the paths that it needs.

@@ -43,7 +43,38 @@ write, where seven rewrote 5.9, with 6,900 tables. Release 0.5.2 could not open 
 **Only the two that take documents out of compactions reach 4 KB with the log**, and neither was built beyond the model. RocksDB's blob files freed nothing in
 these runs, with their collector on or off, so their figure leaves out a debt; and column files are made from the documents that a compaction passes. Changes
 as operands write the least by far, and would halve the log too. They cost half a disk read more for each cold read, and every scan of columns would have to
-apply them. That is the design to try next.
+apply them.
+
+## Piles in level 0
+
+[A profile of cold writes](cold-reads.md#our-own-lookup-and-batches) spoke against operands, and they were not built. Flushes and compactions of documents were 8 µs of 104, and reading
+the document 40. Half a read more would cost over twice what they could save, and builds would be slower too.
+
+The other ways were tried in a simulation of the picker (`model_levels.h` with 2 million records for 1.2 billion, half inserts). Bytes are for each write, with flushes, in one run each.
+Rows marked * count a table that only moves as free, which it is not: RocksDB rewrites a table that has nothing beneath it once more, to clear its sequence numbers.
+
+| | Bytes | Tables | Runs that span a key | Outcome |
+|---|--:|--:|--:|---|
+| 7 levels and 512 ranges, as before * | 10,300 | 5,400 | 9.7 | |
+| 14 levels * | 6,700 | 7,000 | 12.7 | See below |
+| 22 levels, ten of them kept for new runs, with new keys cut apart * | 4,700 | 5,500 | 15.8 | See below |
+| Memtables four times as large, 256 ranges * | 7,100 | 3,100 | 9.8 | A restart would replay more than its 384 MB |
+| 256 ranges | 9,400 | 3,000 | 9.7 | Kept |
+| **That, with piles** (`71a391a`) | 7,600 | 3,100 | 10.8 | Kept |
+| That, with new keys cut apart | 7,300 | 3,200 | 10.9 | Too little for another rule |
+
+A pile is a table of level 0 that is merged from several flushes. Six of them raise the stack of runs with no change of format. They begin once the family is 32 times its level 0, and 16 GB, so only models and unit tests have made one.
+On RocksDB, `compaction_bench --turnover 1.5` gave 5,100, 6,600, 6,800, 7,300 and 7,800 bytes in its five rounds, with 1,900 tables. It had not settled, and the earlier picker was not run beside it. **The goal of 4 KB is missed.**
+
+More levels are still the best lead. They were left since RocksDB puts an ingested table in the deepest level, which 0.5.2 could not open in a copy, and since an existing last level can be moved only by rewriting it.
+None of the losers was committed.
+
+## Indexes
+
+Under 4 million invoices, three of an index's four whole rewrites in 100 s were set off by a run of tombstones: the largest firm's oldest entries. They took 12.8 of 16.9 s. The run that counts as long
+grew with a family's bytes, but an index costs by its keys, about 1.1 µs each. It must now also be a sixteenth of the keys, since cursors jump over known gaps anyway. The gain was not measured.
+
+Debian's RocksDB has its sync points compiled in, so it appears to be a debug build. What a release build would save was not tried.
 
 ## Wrong guesses
 
@@ -89,6 +120,6 @@ apart. Read p99 is worse, and that was not traced.
 
 ## What remains
 
-- Indexes still have RocksDB's levels. One of 12 million entries is rewritten whole for every six flushes, which took 10 µs a write, against 6 for the documents' compactions and 4
+- Indexes still have RocksDB's levels. Before the change above, one of 12 million entries was rewritten whole for every six flushes, which took 10 µs a write, against 6 for the documents' compactions and 4
   for flushes (one run of 70 s). That run wrote 2,170 bytes a write, 820 of them log, and was too short for a steady state.
 - A write still waits for the sync ahead of it and then for its own. Two syncs in flight were not tried.
