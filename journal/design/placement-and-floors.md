@@ -52,7 +52,7 @@ trusted only after the disk has held the work below its limit. In the simulation
 
 ## Where it stands
 
-[The figures](../../docs/performance.md#a-build-at-peak) of `c00dd8e` miss every goal. At 300,000 operations a second the leader uses about 3.5 of its 4 cores, of which
+At `c00dd8e` builds took 2.4 to 8 s at 300,000 a second, and 12 to 23 s at 360,000. At 300,000 operations a second the leader uses about 3.5 of its 4 cores, of which
 its network threads take 2.1. Under traffic, on another machine, a plain build cost 1.6 to 2.1 core-seconds and a unique one 3.7 to 5. So a build in 1 s needs
 three to four times the spare cores, or as much less work.
 
@@ -65,3 +65,44 @@ three to four times the spare cores, or as much less work.
 
 Not built: sorting words that are packed straight from columns, with no runs and no merge. By the profile it would save about 40% of a plain build, but only for short keys
 of numbers, dates and few strings.
+
+## At the full rate
+
+Five members of 4 cores on a 32-core EPYC took 360,000 operations a second, with files in memory. Variants were switches in one binary, flipped every 3 or 4 s.
+[The figures](../../docs/performance.md#a-build-at-peak) of `3034fef` still miss the goals for a build, except the pause.
+
+**Placement does switch on**: all three network threads of every member were pinned at every look. It stays, on weak evidence. In seven sets, at 300,000 or 360,000:
+
+| | Placed | Left to the kernel |
+|---|---|---|
+| Read p99, ms | 7.8; 1.9; 4.7; 8.9; 2.0; 2.8; 20 | 8.9; 3.2; 4.5; 7.3; 1.5; 3.7; 27 |
+| Write p99, ms | 11.2; 7.2; 9.5; 14.7; 7.1; 7.6; 228 | 14.5; 8.0; 9.4; 15.4; 6.1; 11.1; 133 |
+
+The last set was in a backlog, on a machine whose memory had never been touched.
+
+| Change | Its own gain |
+|---|---|
+| The cache warmer rests unless it reads the disk (`1472c7f`) | It took 0.41 to 0.54 cores of one follower, and now takes under 0.03. Its gain on cold data is still not measured |
+| The generator draws two different members (`2861a1d`), as PyMongo and Node.js do. It could draw the leader twice, which sent it 4% of reads | This changes the workload. With the old draw and the new, the leader used 3.4 and 3.1 cores in one set, and 3.2 and 3.0 in another. Read p99 was 7.6 and 8.9 ms, and 2.8 and 2.8 |
+| A late generator thread leaves operations to the others (`3a9240b`) | On a quiet host the generator's own delay at p99 was 1.1 to 3.8 ms before, and 0.3 to 0.4 after. Those are different machines, and a script sampled threads more often in the first |
+| The verdict asks the key filters (`22e712e`) | Its workers took 24 to 206 ms. Before, they took 1,125 in one much longer build, and 653 in one on another machine |
+| Row patterns, prefetching, unpacking and the quick compressor (`e2e5fa1`) | Not timed alone. A unique build's scan and merge went from 3.4 core-seconds, in one starved build, to 1.6-2.4. A plain build's stayed at 1.1-1.5, so **no gain shows** there. An index may be up to half larger until it is compacted |
+| A short drain is not paced (`2c3edf8`) | None shows. It still takes 8% to 17% of a build of 2 s, and up to 45% of a longer one |
+| A job comes before flushes for 2 s, not 1.5 (`287d592`) | Not timed alone |
+
+The [write lane](write-lane.md) came at the same time. With it and the new draw, the leader's network threads fell from 2.3 cores to 1.7. Followers are now as full as the leader: a read costs
+their network threads 23 µs.
+
+These showed no gain that stood out from the noise: a beat of 200 or 400 µs for network threads, a job worker pinned to each core, apply and consensus on the last core or at a higher priority,
+no extra apply threads, and huge pages for sort buffers. Sort buffers of 2 MB made so many runs that the build consolidated them, and waited seconds for flushes.
+
+**The roofline.** Requests, apply and the log leave a member about 1.4 cores. A plain build needs 1.1 core-seconds and a unique one 1.7, so they could take 0.8 and 1.2 s plus the drain.
+They get about one core at best. Flushes and compactions need 0.3 to 0.8, and took up to 0.8 during slow builds. A slow build also has more to drain, which makes it slower still.
+We did not trace whether upkeep was urgent in those builds, or why p99 rises severalfold even when the generator is on time.
+
+The workers' profile is flat, with no function above an eighth. By estimate, sorting packed words would save 35% to 45%, and only for short keys, so it was again not built.
+Calling an index live before the leader has it was rejected: the application would then scan the collection on its busiest member.
+
+**One real disk**, at 240,000 a second, one run each. Syncs of over 2 ms averaged 16 ms by default, and 9 without the history. Median write latency was 33-49 ms against 25-29, and the disk
+took 391 and 523 MB/s. The likely cause is that a segment which goes into the history is not recycled, so every sync grows a file. Read p99 was 3 to 4 ms. Release 0.5.2 was
+not run beside it, so the earlier loss in read p99 and memory is not explained. Two syncs in flight were not tried.
