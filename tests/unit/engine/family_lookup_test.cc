@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <rocksdb/sst_file_writer.h>
 
+#include <deque>
 #include <fstream>
 #include <random>
 #include <thread>
