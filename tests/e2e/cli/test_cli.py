@@ -196,8 +196,7 @@ def test_a_forced_set_keeps_what_any_survivor_holds(make_set):
     behind.kill()
     fill(replica_set.client.shop.invoices)
     replica_set.wait_until_caught_up()
-    for member in set(replica_set.running()) - {ahead}:
-        member.kill()
+    replica_set.kill_together(set(replica_set.running()) - {ahead})
     behind.start()
     force = ("member", "force", behind.address, ahead.address, "--accept-data-loss")
     wait_until(lambda: "primary" not in ahead.hello())

@@ -82,8 +82,7 @@ def test_a_survivor_answers_a_node_client_only_if_it_asks_for_old_data(make_set)
     members.client.test.c.insert_one({})
     members.wait_until_caught_up()
     survivor = members.followers()[0]
-    for member in set(members.members) - {survivor}:
-        member.kill()
+    members.kill_together(set(members.members) - {survivor})
     wait_until(lambda: not survivor.hello()["secondary"])
     read = {"count": "c", "lsid": RawTransaction().fields["lsid"], **ANY_MEMBER}
     with Raw(survivor) as one, Raw(survivor) as other:

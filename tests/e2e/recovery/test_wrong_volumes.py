@@ -83,7 +83,7 @@ def test_a_store_from_before_a_restore_is_replaced_by_a_copy(make_set, tmp_path)
     for each in members.members:
         each.wipe()
     underway("restore", tmp_path / "saved", "--dir", members.members[0].dir)
-    client = members.start().new_client()
+    client = members.start().renew_client()
     for number in range(1, 50):
         add_note(client, number)
     members.wait_until_caught_up()
@@ -224,7 +224,7 @@ def test_a_force_does_not_prefer_another_sets_whole_directory(make_set):
     for member in members.members:
         member.wipe()
         member.clear_mark()
-    add_note(members.start().new_client(), "kept")
+    add_note(members.start().renew_client(), "kept")
     members.wait_until_caught_up()
     good.stop()
     members.kill_all()
@@ -364,7 +364,7 @@ def test_a_store_from_a_history_that_was_undone_is_not_replayed_onto(make_set, s
     members.wait_until_caught_up()
     members.kill_all()
     directories = {each: each.copy_dir() for each in survivors}
-    add_note(members.start().new_client(), "undone")
+    add_note(members.start().renew_client(), "undone")
     members.wait_until_caught_up()
     member.stop()
     snapshot = shutil.copytree(member.dir / "store", members.root / "snapshot")
@@ -395,12 +395,12 @@ def test_an_old_store_of_the_same_history_still_fits_after_reboots(make_set, tmp
     add_note(old.client, 0)
     underway("backup", tmp_path / "saved", "--uri", old.uri)
     underway("restore", tmp_path / "saved", "--dir", member.dir)
-    add_note(members.start().new_client(), 1)
+    add_note(members.start().renew_client(), 1)
     member.stop()
     snapshot = shutil.copytree(member.dir / "store", members.root / "snapshot")
     for number in (2, 3):
         member.clear_mark()
-        add_note(members.start().new_client(), number)
+        add_note(members.start().renew_client(), number)
         member.stop()
     swap(member.dir / "store", snapshot)
     assert notes(members.start()) == [0, 1, 2, 3]

@@ -299,6 +299,11 @@ class ReplicaSet:
     def new_client(self, **options):
         return self.connect(self.uri, options)
 
+    def renew_client(self):
+        """For a set that was founded again within a second, which old clients take for stale."""
+        self._client = self.new_client()
+        return self._client
+
     def start(self):
         """Starts every member that is down, and returns once all serve and one leads."""
         for member in self.members:
@@ -308,10 +313,14 @@ class ReplicaSet:
         return self
 
     def kill_all(self):
+        self.kill_together(self.running())
+
+    @staticmethod
+    def kill_together(members):
         """All stop before any dies, or the others would elect a leader between two kills."""
-        for member in self.running():
+        for member in members:
             member.pause()
-        for member in self.running():
+        for member in members:
             member.kill()
 
     def running(self):
