@@ -184,7 +184,7 @@ void RequireRoomForLog(const Options& options, const log::Log& spool) {
     if (entry.is_regular_file() && entry.hard_link_count() == 1) room += entry.file_size();
   }
   if (old_bytes > options.free_bytes(directory.shelf) ||
-      spool.BytesAfter(0) > runtime::DiskLedger::RoomIn(room, runtime::Claim::kLog)) {
+      spool.BytesAfter(0) >= runtime::DiskLedger::RoomIn(room, runtime::Claim::kLog)) {
     Fail(Code::kOutOfDiskSpace, "there is no room to put the copy's log in {}",
          directory.log.string());
   }
