@@ -10,6 +10,7 @@ from job_tools import make_leader
 from old_directories import FIXTURES, FLAGS, at_its_name
 from raw_wire import ask
 from refusals import refused
+from replica_tools import FaultyDisk
 from transaction_tools import RawTransaction, insert
 
 OVERLOADED, DUPLICATE, TOO_LARGE = 262, 11000, 10334
@@ -66,8 +67,12 @@ def test_a_long_cluster_value_is_bounded_if_only_a_follower_has_such_a_copy(make
         assert "index entries" in wait_until(verdict)
         others[0].restart()  # It has not heard from that member now.
         assert "index entries" in wait_until(verdict)
-        members.start()
+        # With room, it could do the first migration before its replay reaches the reversal.
+        disk = FaultyDisk(old)
+        disk.fail("tiny", "")
+        members.start().wait_until_caught_up()
         assert "index entries" in wait_until(verdict)
+        disk.heal()
 
         migrate("serial")
         migrate("firm")

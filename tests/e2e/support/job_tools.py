@@ -59,7 +59,13 @@ class Invoices:
             else:
                 self.model[number] = invoice(number, self.rng)
                 batch.append(ReplaceOne({"_id": number}, self.model[number], upsert=True))
-        wait_until(lambda: self.collection.bulk_write(batch), "a batch of writes")
+        replacements = sum(isinstance(each, ReplaceOne) for each in batch)
+
+        def was_sent_whole():  # In a failover PyMongo can send a part, and report success (KB351).
+            result = self.collection.bulk_write(batch)
+            return result.matched_count + result.upserted_count == replacements
+
+        wait_until(was_sent_whole, "a batch of writes")
         self.writes += len(batch)
 
     def await_writes(self, count):
