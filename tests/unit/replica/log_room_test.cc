@@ -25,7 +25,7 @@ TEST(LogRoom, AKeptLogCountsAsRoom) {
 
   const Directory directory(root.path());
   fs::create_directory(directory.kept);
-  std::ofstream(directory.kept / "segment") << std::string(8 << 20, 'x');
+  std::ofstream(directory.kept / "segment") << std::string(9 << 20, 'x');  // The margin is 8 MiB.
   EXPECT_NO_THROW(RequireRoomForLog(options, *spool));
 }
 
