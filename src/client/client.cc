@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "bson/fields.h"
+#include "client/history_watch.h"
 #include "wire/message.h"
 
 namespace underway::client {
@@ -86,6 +87,7 @@ void Client::Retry(const std::function<void()>& attempt) const {
       // An attempt that worked for long before it failed was not time spent looking for a member.
       spent += kRetryPause + std::min<Clock::duration>(Clock::now() - began, 1s);
       if (!MayRetry(error) || spent > topology_->uri().selection_timeout) throw;
+      if (IsHistoryInDoubt(error)) throw;  // A HistoryWatch decides how long to wait for that.
     }
     CheckStop();
     std::this_thread::sleep_for(kRetryPause);

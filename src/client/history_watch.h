@@ -7,15 +7,18 @@
 
 namespace underway::client {
 
+// Whether only an unreachable member may have the history that was asked for.
+inline bool IsHistoryInDoubt(const Error& error) {
+  return !error.details().empty() && !bson::View(error.details())["historyInDoubt"].missing();
+}
+
 class HistoryWatch {
  public:
   // Whether this failure to read means that the history is lost. If only an unreachable member may
   // have it, that member gets the time for a restart, and no more: it may never return.
   bool IsLost(const Error& error) {
     if (error.code() == Code::kChangeStreamHistoryLost) return true;
-    if (error.details().empty() || bson::View(error.details())["historyInDoubt"].missing()) {
-      return false;
-    }
+    if (!IsHistoryInDoubt(error)) return false;
     give_up_ = std::min(give_up_, Clock::now() + kPatience);
     return Clock::now() >= give_up_;
   }
