@@ -24,6 +24,7 @@ from bson.raw_bson import RawBSONDocument
 from compare import ROOT, installed, installed_mongod, numbers
 from pinned_sets import Layout, System, pinned, running
 from pymongo.errors import OperationFailure
+from thread_times import ThreadTimes
 
 BLOCKED = 371
 TOOL_CORES = 2
@@ -173,7 +174,7 @@ def main() -> None:
     underway = System("target", options.underway)
     is_mongodb = options.source == "mongodb"
     old = System("source", installed_mongod() if is_mongodb else options.underway, is_mongodb)
-    with tempfile.TemporaryDirectory() as logs, running(old, source, Path(logs)):
+    with tempfile.TemporaryDirectory() as logs, running(old, source, Path(logs)) as (origin,):
         load = [options.underway, "bench", "--uri", source.uri, "--load-only", "--documents"]
         subprocess.run([*load, str(options.documents)], check=True, capture_output=True)
         megabytes = Client(source.uri).bench.command("collStats", "invoices")["size"] / 1e6
@@ -188,11 +189,19 @@ def main() -> None:
 
         mirror = Mirror(options.underway, source.uri, target.uri)
         run = pinned(tool_cores, mirror.command("run"))
-        with running(underway, target, Path(logs)), started(run, stdout=subprocess.DEVNULL):
+        with (
+            running(underway, target, Path(logs)) as members,
+            started(run, stdout=subprocess.DEVNULL) as copier,
+        ):
+            processes = [copier, origin.process, *(member.process for member in members)]
+            before = [ThreadTimes.read(process.pid) for process in processes]
             began = time.monotonic()
             while mirror.status().get("phase") != "following":
                 pass
             report("mirror", time.monotonic() - began)
+            used = [ThreadTimes.read(p.pid) - t for p, t in zip(processes, before, strict=True)]
+            print("cores of the mirror, source and members:", *(f"{t.cores():.1f}" for t in used))
+            print(f"busiest member: {max(used[2:], key=ThreadTimes.cores)}")
             for rate in options.rates:
                 with writing(source.uri, writer_cores, rate, options.documents):
                     print(mirror.follow(options.seconds))

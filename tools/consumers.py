@@ -1,13 +1,14 @@
 """Measures what an archiver and change streams cost a set at a steady rate, and how far they trail.
 
-Each run holds the rate alone, beside an archiver, beside many streams, and alone again.
-It takes the options of peak.py, with the one step `hold`.
+Each run holds the rate alone, beside an archiver, beside one stream, beside many, and alone again.
+It takes the options of peak.py, with the one step `hold`. One operation in four is a write.
 """
 
 import argparse
 import asyncio
 import datetime
 import json
+import multiprocessing
 import os
 import shutil
 import statistics
@@ -16,7 +17,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import pymongo
@@ -27,8 +28,16 @@ from pinned_sets import Layout, System, running
 
 STREAMS = 1000
 FIRMS = 9000
-WRITE_SHARE = 1 / 6
+TIMED_FIRMS = list(range(500, 600))
+WRITE_SHARE = 1 / 4
+CONSUMER_CORES = 2
 Hold = Callable[[], Future[Figures]]
+Event = dict[str, datetime.datetime]
+
+
+class WritingSteps(Steps):
+    def command(self, step: str, audit: bool) -> list[str]:
+        return [*super().command(step, audit), f"--write-share={WRITE_SHARE}"]
 
 
 def restorable(binary: Path, archive: Path) -> dict[str, str]:
@@ -60,7 +69,7 @@ def beside_archiver(options: argparse.Namespace, uri: str, archive: Path, hold: 
             archiver.terminate()
     if traffic.result()["a second"] < 0.98 * options.rate:
         sys.exit("the rate was not held, so the writes to replay cannot be counted")
-    return traffic.result() | {"longest trail, s": max(trails)}
+    return traffic.result() | {"trail, s": statistics.median(trails), "longest, s": max(trails)}
 
 
 def replay(options: argparse.Namespace, archive: Path) -> Figures:
@@ -72,33 +81,47 @@ def replay(options: argparse.Namespace, archive: Path) -> Figures:
     return {"base, s": base, "replayed a second": writes / (whole - base)}
 
 
+def time_one_stream(uri: str, core: int, seconds: float) -> Figures:
+    """Delays begin at the stamp, so they include the commit."""
+    os.sched_setaffinity(0, [core])
+    time.sleep(WARM_UP_SECONDS + 2)
+    only = [{"$match": {"fullDocument.firm": {"$in": TIMED_FIRMS}}}]
+    delays, end = [], time.monotonic() + seconds - 2
+    with pymongo.MongoClient[Event](uri, tz_aware=True).bench.invoices.watch(only) as stream:
+        while time.monotonic() < end:
+            if event := stream.try_next():
+                delays.append(1000 * (time.time() - event["wallTime"].timestamp()))
+    percentiles = statistics.quantiles(delays, n=100)
+    return {"events": len(delays), "delay p50": percentiles[49], "delay p99": percentiles[98]}
+
+
 async def beside_streams(uri: str, hold: Hold) -> Figures:
-    """Each stream follows the new invoices of one small firm. Delays begin at the stamp."""
-    client: pymongo.AsyncMongoClient[dict[str, datetime.datetime]]
-    client = pymongo.AsyncMongoClient(uri, maxPoolSize=None, tz_aware=True)
+    """Each follows the new invoices of one small firm. They share a process, and wait for it."""
+    client = pymongo.AsyncMongoClient[Event](uri, maxPoolSize=None, tz_aware=True)
     delays: list[float] = []
 
     async def follow(firm: int) -> None:
         only = [{"$match": {"fullDocument.firm": firm}}]
         async with await client.bench.invoices.watch(only, max_await_time_ms=10_000) as stream:
+            opened.release()
             async for event in stream:
-                delay = time.time() - event["wallTime"].timestamp()
-                delays.append(1000 * delay)
+                delays.append(1000 * (time.time() - event["wallTime"].timestamp()))
 
+    opened = asyncio.Semaphore(0)
     async with client, asyncio.TaskGroup() as group:
         tasks = [group.create_task(follow(firm)) for firm in range(FIRMS - STREAMS, FIRMS)]
+        for _ in tasks:
+            await opened.acquire()
         traffic = asyncio.wrap_future(hold())
-        await asyncio.sleep(2 * WARM_UP_SECONDS)
+        await asyncio.sleep(WARM_UP_SECONDS + 2)
         delays.clear()
+        began, used = time.monotonic(), time.process_time()
         figures = await traffic
+        cores = (time.process_time() - used) / (time.monotonic() - began)
         for task in tasks:
             task.cancel()
-    percentiles = statistics.quantiles(delays, n=100)
-    return figures | {
-        "events": len(delays),
-        "delay p50": percentiles[49],
-        "delay p99": percentiles[98],
-    }
+    shared_p99 = statistics.quantiles(delays, n=100)[98]
+    return figures | {"shared events": len(delays), "shared p99": shared_p99, "their cores": cores}
 
 
 def run_once(options: argparse.Namespace, summary: Summary) -> None:
@@ -106,21 +129,30 @@ def run_once(options: argparse.Namespace, summary: Summary) -> None:
     used = options.members * options.cores
     slices = [cores[i : i + options.cores] for i in range(0, used, options.cores)]
     layout = Layout(options.scratch, options.port, slices, options.cache_gb)
-    steps = Steps(options, layout, cores[used + 1 :], options.out)
+    consumers = cores[used : used + CONSUMER_CORES]
+    steps = WritingSteps(options, layout, cores[used + CONSUMER_CORES :], options.out)
     with tempfile.TemporaryDirectory(dir=options.scratch) as folder:
         archive = Path(folder) / "archive"
-        os.sched_setaffinity(0, [cores[used]])  # For the consumers.
+        os.sched_setaffinity(0, consumers)
         with (
             running(System("underway", options.underway), layout, options.out) as members,
             ThreadPoolExecutor(1) as pool,
+            ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as timer,
         ):
 
             def hold(number: int = 0) -> Future[Figures]:
                 return pool.submit(steps.run_step, number, "hold", members)
 
+            def timed_hold() -> Future[Figures]:
+                timing = (time_one_stream, layout.uri, consumers[-1], options.hold_seconds)
+                delays = timer.submit(*timing)
+                return pool.submit(lambda: steps.run_step(0, "hold", members) | delays.result())
+
             summary.add("underway", "alone", hold().result())
             summary.add("underway", "archiver", beside_archiver(options, layout.uri, archive, hold))
-            summary.add("underway", "streams", asyncio.run(beside_streams(layout.uri, hold)))
+            summary.add("underway", "one stream", timed_hold().result())
+            os.sched_setaffinity(0, consumers[:1])
+            summary.add("underway", "streams", asyncio.run(beside_streams(layout.uri, timed_hold)))
             summary.add("underway", "alone", hold(len(options.steps)).result())
         os.sched_setaffinity(0, cores)
         summary.add("underway", "restore", replay(options, archive))
