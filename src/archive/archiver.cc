@@ -82,6 +82,7 @@ class Archiver {
     Deadline give_up = kNoDeadline;
     while (!stop_.stop_requested()) {
       try {
+        folder_.RequireInPlace();
         (this->*step)();
         give_up = kNoDeadline;
       } catch (const std::exception& failure) {
@@ -291,7 +292,7 @@ class Archiver {
 
 void Run(const Options& options, const std::function<bool()>& stopped) {
   member::KeepFilesPrivate();  // It holds every database, and the users' credentials.
-  const Folder folder(options.directory);
+  Folder folder(options.directory);
   const member::DirectoryLock lock(options.directory);
   folder.Prepare();
   Archiver archiver(options, folder, folder.Scan(WarnOfDamage));

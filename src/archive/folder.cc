@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -33,6 +34,15 @@ namespace fs = std::filesystem;
 constexpr uint8_t kVersion = 1;
 constexpr std::string_view kBases = "bases", kFiles = "files", kSlices = "slices",
                            kDrafts = ".partial";
+constexpr std::array kSubfolders = {kBases, kFiles, kSlices, kDrafts};
+
+// 0 if nothing is there.
+uint64_t InodeOf(const fs::path& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) == 0) return status.st_ino;
+  if (errno != ENOENT && errno != ENOTDIR) FailErrno("stat " + path.string());
+  return 0;
+}
 
 // Other tools leave their own files here, such as those that they are still copying.
 std::vector<std::string> List(const fs::path& folder) {
@@ -160,10 +170,21 @@ void Folder::ReadFile(const SavedFile& file, const OnBlock& on_block) const {
   if (!Matches(PathOf(file), file, on_block)) throw Damaged(PathOf(file));
 }
 
-void Folder::Prepare() const {
+void Folder::Prepare() {
   fs::remove_all(root_ / kDrafts);
-  for (const std::string_view name : {kBases, kFiles, kSlices, kDrafts}) {
-    replica::MakeDirectory(root_ / name);
+  for (const std::string_view name : kSubfolders) replica::MakeDirectory(root_ / name);
+  inode_ = InodeOf(root_);
+}
+
+void Folder::RequireInPlace() const {
+  const auto fail = [](const fs::path& path) {
+    Fail(Code::kInvalidOptions,
+         "{} has been removed or replaced. Put it back if you can, and start the archiver again",
+         path.string());
+  };
+  if (InodeOf(root_) != inode_) fail(root_);
+  for (const std::string_view name : kSubfolders) {
+    if (InodeOf(root_ / name) == 0) fail(root_ / name);
   }
 }
 

@@ -29,7 +29,9 @@ class Folder {
   // The rest are for the one process that holds the folder's lock.
 
   // Makes the subfolders, and removes what a crash left half written.
-  void Prepare() const;
+  void Prepare();
+  // Throws if what Prepare left has been removed, or another folder has taken its place.
+  void RequireInPlace() const;
   // It fills in the slice's size and checksum.
   void AddSlice(Slice slice, std::span<const raft::Entry> entries) const;
   // The checksums of the bases' files, by identity. Also those of a base that was never finished.
@@ -52,6 +54,7 @@ class Folder {
   void Add(const std::filesystem::path& path, std::string_view bytes) const;
 
   std::filesystem::path root_;
+  uint64_t inode_ = 0;  // The lock holds it open, so no later folder has the same.
 };
 
 }  // namespace underway::archive

@@ -10,7 +10,7 @@ import time
 import pytest
 from archive_tools import Archive, instant
 from hammer import Hammer
-from harness import underway, wait_until
+from harness import TIMEOUT, underway, wait_until
 from job_tools import BY_FIRM, BY_SERIAL, Invoices
 from locked_set import make_locked_set, root_uri
 from replica_tools import SHORT_RETENTION, outrun_retention, preload
@@ -293,3 +293,24 @@ def test_a_time_that_the_set_could_not_tell_is_refused(make_set, tmp_path):
         after = archive.reach()
     assert "could not tell the time" in archive.refusal(during)
     assert notes(archive.restore(make_set, after)) == ["later"]
+
+
+@pytest.mark.parametrize("lost", ["whole", "replaced", "bases"])
+def test_an_archiver_whose_directory_is_lost_exits_and_can_begin_again(make_set, tmp_path, lost):
+    members = make_set(1)
+    note(members, 1)
+    archive = Archive(tmp_path / "archive", members.uri)
+    archive.start()
+    try:
+        archive.reach()
+        (archive.path / "bases" if lost == "bases" else archive.path).rename(tmp_path / "lost")
+        if lost == "replaced":  # The archiver has no lock on this one.
+            for name in ("bases", "files", "slices", ".partial"):
+                (archive.path / name).mkdir(parents=True, exist_ok=True)
+        assert archive.process.wait(TIMEOUT) == 1
+    finally:
+        archive.process.kill()
+    assert "has been removed or replaced" in archive.log()
+    with archive:
+        at = archive.reach()
+    assert notes(archive.restore(make_set, at)) == [1]
