@@ -31,7 +31,7 @@ else()
 endif()
 
 # OpenSSL is linked dynamically, so that the system's security updates reach a member. The other
-# libraries are linked statically.
+# libraries are linked statically, so packaging/copyright must list each.
 add_library(libraries INTERFACE)
 foreach(name rocksdb snappy lz4 zstd bz2 z gflags bson-static-1.0 bidgcc000 pcre2-8 pcre2-32
         icui18n icuuc icudata stemmer

@@ -1,6 +1,14 @@
 install(TARGETS underway)
 install(DIRECTORY ../docs/ DESTINATION share/doc/underway)
 install(FILES copyright DESTINATION share/doc/underway)
+# Each library that the file `copyright` lists brings Debian's copy of its notices.
+file(STRINGS copyright rows REGEX "^  .* [a-z0-9]+-dev ")
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS copyright)
+string(REGEX MATCHALL "[a-z0-9]+-dev" packages "${rows}")
+foreach(package ${packages})
+  file(REAL_PATH /usr/share/doc/${package}/copyright notices)
+  install(FILES ${notices} DESTINATION share/doc/underway/licenses RENAME ${package})
+endforeach()
 install(FILES underway.conf DESTINATION share/doc/underway/examples)
 # The unit names its own binary: systemd would look in /usr/local/bin first.
 install(CODE "configure_file(${CMAKE_CURRENT_SOURCE_DIR}/underway.service.in

@@ -16,6 +16,10 @@ grep -q '^ExecStart=/usr/bin/underway serve ' package/usr/lib/systemd/system/und
 grep -q "^ExecStart=$scratch/installed/bin/underway serve " installed/lib/systemd/system/underway.service
 grep -q '^ExecReload=/bin/kill ' package/usr/lib/systemd/system/underway.service
 [[ $depends == *ca-certificates* && $depends == *procps* && $depends == *libssl3* ]]
+# Each library that is linked statically has its notices. Only tests use RapidCheck.
+sed -n '/rapidcheck/d; s/^LIB_.*:FILEPATH=//p' "$checkout/build/CMakeCache.txt" |
+  xargs dpkg-query --search | cut -d: -f1 | sort -u |
+  xargs -I{} ls package/usr/share/doc/underway/licenses/{} >/dev/null
 for binary in installed/bin/underway package/usr/bin/underway; do
   if ldd "$binary" | grep -vE 'linux-vdso|ld-linux|libc\.so|libm\.so|libssl\.so|libcrypto\.so'; then
     echo "$binary needs more than the C runtime and OpenSSL" >&2
