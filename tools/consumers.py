@@ -144,8 +144,8 @@ def run_once(options: argparse.Namespace, summary: Summary) -> None:
                 return pool.submit(steps.run_step, number, "hold", members)
 
             def timed_hold() -> Future[Figures]:
-                timing = (time_one_stream, layout.uri, consumers[-1], options.hold_seconds)
-                delays = timer.submit(*timing)
+                seconds = options.hold_seconds
+                delays = timer.submit(time_one_stream, layout.uri, consumers[-1], seconds)
                 return pool.submit(lambda: steps.run_step(0, "hold", members) | delays.result())
 
             summary.add("underway", "alone", hold().result())
