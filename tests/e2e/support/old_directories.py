@@ -1,4 +1,4 @@
-"""Directories and backups of earlier commits, kept in tests/fixtures with the answers they gave.
+"""Directories, backups and archives of earlier commits, in tests/fixtures with their answers.
 
 To add one:  UNDERWAY=OLD_BINARY python tests/e2e/support/old_directories.py FORMAT NAME
 """
@@ -12,8 +12,10 @@ import tarfile
 import tempfile
 
 import bson
+import old_features
+from archive_tools import Archive
 from bson.raw_bson import RawBSONDocument
-from harness import ROOT, TIMEOUT, ReplicaSet, underway, wait_until
+from harness import ROOT, TIMEOUT, ReplicaSet, clear_marks, underway, wait_until
 
 FIXTURES = ROOT / "tests" / "fixtures"
 # A directory remembers its set's members, so the name is fixed and only the listening port varies.
@@ -122,19 +124,49 @@ def fill(member, storage_format):
     shop.notes.update_one({"_id": 0}, {"$inc": {"rank": 7}})
 
 
+def record(member):
+    return {"answers": answers(member), "notes": notes(member), "crm": old_features.record(member)}
+
+
+def save_archive(member, path):
+    """Its base has the paused build. Returns the answers at two instants of its log."""
+    moments = []
+    with Archive(path, member.set.uri) as archive:
+        for number in (2, 3):
+            old_features.change(member, number)
+            member.client.shop.invoices.delete_one({"_id": number})
+            member.client.shop.notes.update_one({"_id": 0}, {"$inc": {"rank": 7}})
+            moments.append({"at": archive.reach(), **record(member)})
+    return {"moments": moments}
+
+
 def write(storage_format, name):
-    """Saves the directory of a killed member, or a backup if the name ends in "backup"."""
+    """Saves the directory of a killed member, or a backup or an archive if the name ends so."""
+    kind = name.rsplit("-", 1)[-1]
+    is_directory = kind not in ("backup", "archive")
+    flags = [*FLAGS, *old_features.KEEP_HISTORY] if is_directory else []
     with tempfile.TemporaryDirectory() as scratch:
-        replica_set = ReplicaSet(scratch, 1, [] if name.endswith("backup") else FLAGS).start()
+        replica_set = ReplicaSet(scratch, 1, flags).start()
         member = replica_set.members[0]
+        token = old_features.fill(member)
+        if is_directory:
+            old_features.fill_history(member)
         fill(member, storage_format)
-        expected = replica_set.root / "answers.bson"
-        expected.write_bytes(bson.encode({"answers": answers(member), "notes": notes(member)}))
-        saved = member.dir
-        if name.endswith("backup"):
-            saved = replica_set.root / "backup"
+        old_features.change(member, 1)
+        saved, recorded = replica_set.root / kind, record(member)
+        if kind == "backup":
             underway("backup", saved, "--uri", replica_set.uri)
+        elif kind == "archive":
+            recorded = save_archive(member, saved)
+        else:
+            saved = member.dir
+            recorded |= {"token": token, "events": old_features.events(member, token)}
+        expected = replica_set.root / "answers.bson"
+        expected.write_bytes(bson.encode(recorded))
         member.kill()
+        if is_directory:
+            clear_marks(PORT)  # It would tell a second copy that the first has run on from it.
+        (member.dir / "RESERVE").unlink()  # It holds no data.
         with tarfile.open(FIXTURES / f"{name}.tar.xz", "w:xz") as archive:
             archive.add(saved, saved.name)
             archive.add(expected, expected.name)

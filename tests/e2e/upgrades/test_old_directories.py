@@ -3,9 +3,10 @@
 import tarfile
 
 import bson
+import old_features
 import pytest
-from harness import wait_until
-from old_directories import FIXTURES, FLAGS, answers, notes
+from harness import clear_marks, wait_until
+from old_directories import FIXTURES, FLAGS, PORT, answers, notes, unpack
 
 INDEXES = {"_id_", "firm_1_total_-1", "tags_1", "any_1", "serial_1", "total_1"}
 
@@ -24,6 +25,7 @@ INDEXES = {"_id_", "firm_1_total_-1", "tags_1", "any_1", "serial_1", "total_1"}
         ("format-2-release-0.5.0", 2),
         ("format-1-release-0.5.1", 1),
         ("format-2-release-0.5.2", 2),
+        ("format-2-release-0.6.0", 2),
     ],
 )
 def test_an_old_directory_answers_the_same(make_set, name, written_in):
@@ -60,7 +62,23 @@ def test_an_old_directory_answers_the_same(make_set, name, written_in):
     for to in (3 - written_in, written_in):
         shop.command("migrate", "invoices", to=to, **({"clusterBy": "firm"} if to == 2 else {}))
         check(to)
-        member.restart()
-        replica_set.wait_until_healthy()
+        member.kill()
+        clear_marks(PORT)  # Tests that start together under this name can share one mark.
+        replica_set.start()
         shop, admin = member.client.shop, member.client.admin
         check(to)
+
+
+@pytest.mark.parametrize("name", ["format-2-release-0.6.0"])
+def test_an_old_directory_keeps_its_collations_views_and_history(make_set, name):
+    replica_set = make_set(1, [*FLAGS, *old_features.KEEP_HISTORY], start=False)
+    recorded = bson.decode((unpack(name, replica_set.root) / "answers.bson").read_bytes())
+    assert any(replica_set.root.glob("member0/log/history/*.zst"))
+    member = replica_set.start().members[0]
+    old_features.check(member, recorded["crm"])
+    assert old_features.events(member, recorded["token"]) == recorded["events"]
+    old_features.check_rules(member.client.crm)
+    member.client.crm.command("migrate", "customers", to=2, clusterBy="credit")
+    wait_until(lambda: member.client.crm.command("collStats", "customers")["storageFormat"] == 2)
+    assert old_features.answers(member) == recorded["crm"]["answers"]
+    assert member.client.crm.command("validate", "customers")["valid"]
