@@ -289,6 +289,7 @@ std::vector<Namespace> CollectionsIn(Client& client, const std::string& scope) {
   const auto list = Command("listCollections", 1).Add("nameOnly", true).Finish();
   for (const std::string& database : databases) {
     client.ForEach(database, list, [&](bson::View row) {
+      if (bson::Optional(row, "type", bson::ToString) == "view") return;
       collections.push_back({database, std::string(bson::ToString(bson::Field(row, "name")))});
     });
   }

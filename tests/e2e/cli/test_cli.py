@@ -142,6 +142,22 @@ def test_migrate_waits_for_every_reachable_member(make_set):
     cli(replica_set, "migrate", "shop.none", "--to", 1, code=1)
 
 
+def test_commands_on_many_collections_pass_over_views(make_set):
+    replica_set = make_set(1)
+    shop = replica_set.client.shop
+    ns = fill(shop.invoices)
+    shop.command("create", "unpaid", viewOn="invoices", pipeline=[])
+    for scope in [], ["shop"]:
+        checks = cli(replica_set, "index", "verify", *scope)["checks"]
+        assert [check["ns"] for check in checks] == [ns]
+        cli(replica_set, "index", "advise", *scope)
+    cli(replica_set, "migrate", "shop", "--to", 2, "--cluster-by", "firm")
+    assert formats(replica_set.members, shop.invoices) == [2]
+    cli(replica_set, "migrate", "--all", "--to", 1)
+    assert formats(replica_set.members, shop.invoices) == [1]
+    cli(replica_set, "migrate", "shop.unpaid", "--to", 1, code=1)
+
+
 def test_a_member_that_the_leader_never_heard_from_holds_up_no_migration(make_set):
     replica_set = make_set(3)
     invoices = replica_set.client.shop.invoices
