@@ -242,7 +242,10 @@ StagePtr ParseStage(const bson::Element& stage, int64_t limit, const Environment
   if (name == "$densify") return MakeDensify(stage, environment);
   if (name == "$sample") return MakeSample(stage, environment);
   auto projection = project::Projection::ForStage(name, spec, environment.variables);
-  if (!projection) Fail(Code{40324}, "the stage '{}' is unknown or not supported here", name);
+  if (!projection) {
+    Fail(Code{40324}, "Unrecognized pipeline stage name: '{}'. It is unknown or not supported here",
+         name);
+  }
   return std::make_unique<Reshape>(std::move(*projection), expr::HasScores(environment.variables));
 }
 

@@ -54,7 +54,17 @@ void Create(Call& call) {
   } else if (const bson::View dumped = DumpedFormat(call.request().body); !dumped.empty()) {
     change.format = ParseFormat(call, Field(dumped, "storageFormat"), Field(dumped, "clusterBy"));
   }
-  ChangeCatalog(call, std::move(change));
+  // The change cannot tell the simple collation from none, which accepts any.
+  write::Precondition is_simple;
+  if (collator == nullptr && !arguments.Document("collation").empty()) {
+    is_simple = [ns = change.ns](const catalog::Catalog& catalog) {
+      const catalog::Collection* existing = catalog.Find(ns);
+      if (existing != nullptr && existing->collator != nullptr) {
+        Fail(Code::kNamespaceExists, "{} exists with other options", ns);
+      }
+    };
+  }
+  ChangeCatalog(call, std::move(change), nullptr, std::move(is_simple));
 }
 
 std::string WritableNamespace(const Call& call, const bson::Element& field) {

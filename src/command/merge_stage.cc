@@ -138,8 +138,15 @@ bson::Document MergeStage::Matched(bson::View old, bson::View result) const {
   if (when_matched_ == "keepExisting") return bson::Document(old);
   if (when_matched_ == "replace") return update::ForReplacement(bson::Document(result), old);
   if (when_matched_ == "fail") {
-    Fail(Code::kDuplicateKey, "E11000 duplicate key error: $merge matched the document {} of {}",
-         bson::ToJson(old["_id"]), ns_);
+    bson::Builder details;
+    details.Open("keyPattern");
+    for (const std::string_view path : on_) details.Add(path, 1);
+    details.Close().Open("keyValue");
+    for (const std::string_view path : on_) details.Add(path, ValueAt(result, path));
+    throw Error(Code::kDuplicateKey,
+                fmt::format("E11000 duplicate key error: $merge matched the document {} of {}",
+                            bson::ToJson(old["_id"]), ns_),
+                details.Close().FinishBytes());
   }
   if (when_matched_ == "merge") {
     const bson::Document set = bson::Builder().Add("$set", result).Finish();

@@ -261,7 +261,9 @@ void Outputs::Run(Call& call) {
   // It keeps the call, and so its operation.
   const Done done = call.Await<std::optional<Error>>(
       [task, writer](Call& call, const std::optional<Error>& error) {
-        call.set_may_have_effect(writer->has_committed());
+        // A commit or a rename goes on when the time to wait for it has run out.
+        const bool late = error && error->code() == Code::kMaxTimeMSExpired;
+        call.set_may_have_effect(late || writer->has_committed());
         if (error) throw Error(*error);
         call.reply()
             .Open("cursor")

@@ -120,7 +120,8 @@ void CheckApiField(const Element& field, const Command& command) {
   }
   if (field.name == "apiStrict" && ToBool(field) &&
       std::ranges::find(kStableApi, command.name) == std::end(kStableApi)) {
-    Fail(kApiStrictError, "apiStrict is set, and {} is not in API version 1", command.name);
+    Fail(kApiStrictError, "apiStrict is set, and the command {} is not in API Version 1",
+         command.name);
   }
 }
 

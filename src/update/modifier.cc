@@ -181,7 +181,7 @@ ModifierParser FindModifier(std::string_view name) {
   for (const auto& [known, parser] : kModifiers) {
     if (name == known) return parser;
   }
-  Fail(Code::kFailedToParse, "'{}' is not an update operator", name);
+  Fail(Code::kFailedToParse, "Unknown modifier: {}. It is not an update operator", name);
 }
 
 }  // namespace underway::update

@@ -99,6 +99,14 @@ def test_a_default_collation_decides_which_ids_are_equal(db, options):
     assert db.command("validate", "c")["valid"]
 
 
+def test_create_refuses_another_collation_than_the_collection_has(db):
+    for name, own, other in (("a", CASELESS, SIMPLE), ("b", SIMPLE, CASELESS)):
+        for options in ({"collation": own}, {"collation": own}, {}):
+            db.command("create", name, **options)
+        with refused(48):
+            db.command("create", name, collation=other)
+
+
 def test_a_view_has_only_its_own_collation(db):
     db.create_collection("c", collation=CASELESS).insert_one({"_id": "a"})
     db.create_collection("exact", viewOn="c")

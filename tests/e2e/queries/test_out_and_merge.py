@@ -122,3 +122,41 @@ def test_an_out_that_is_cut_short_leaves_nothing(make_set, end):
         assert isinstance(out.exception(), PyMongoError)
     wait_until(lambda: sorted(db.list_collection_names()) == ["c", "t"])
     assert stored(db.t) == [{"_id": "old"}]
+
+
+@pytest.mark.parametrize("end", ["killOp", "kill", "stop"])
+def test_a_merge_in_batches_that_is_cut_short_keeps_its_batches_and_ends(make_set, end):
+    members = make_set(3)
+    db, admin = members.client.shop, members.client.admin
+    db.c.insert_many({"_id": n, "n": 1} for n in range(5000))
+    # The first two documents fill a batch, and the others take minutes.
+    slow = {"$sum": {"$range": ["$_id", 2_000_000]}}
+    fill = {"$set": {"x": {"$cond": [{"$lt": ["$_id", 2]}, "x" * 2**20, slow]}}}
+    pipeline = [fill, {"$merge": {"into": "t", "whenMatched": ADD}}]
+    running = {"currentOp": 1, "ns": "shop.c", "command.aggregate": "c"}
+    with ThreadPoolExecutor(1) as pool:
+        merge = pool.submit(db.c.aggregate, pipeline, comment="runAsJob")
+        wait_until(db.t.find_one)
+        (found,) = admin.command(running)["inprog"]
+        if end == "killOp":
+            admin.command("killOp", op=found["opid"])
+        else:
+            getattr(members.leader(), end)()
+        error = merge.exception()
+    assert isinstance(error, PyMongoError) and not error.has_error_label("NoWritesPerformed")
+    wait_until(lambda: not admin.command(running)["inprog"])
+    assert not admin.command("listJobs")["jobs"]
+    assert stored(db.t, ["n"]) == [{"_id": 0, "n": 1}, {"_id": 1, "n": 1}]
+
+
+def test_a_merge_that_fails_names_the_key_and_says_if_batches_stay(db):
+    db.c.insert_many({"_id": n, "x": "x" * 2**20} for n in range(3))
+    db.t.insert_one({"_id": 2})
+    merge = {"$merge": {"into": "t", "whenMatched": "fail"}}
+    for options, kept in (({}, 1), ({"comment": "runAsJob"}, 3)):
+        with refused(11000) as caught:
+            db.command("aggregate", "c", pipeline=[merge], cursor={}, **options)
+        reply = caught.value.details
+        assert (reply["keyPattern"], reply["keyValue"]) == ({"_id": 1}, {"_id": 2})
+        assert ("writeConcernError" in reply) == (kept > 1)
+        assert db.t.count_documents({}) == kept
