@@ -17,6 +17,7 @@ using bson::Type;
 // Makes the exponent of every double's last bit positive. A multiple of 32.
 constexpr int kExponentBias = 1088;
 constexpr int64_t kBinaryBase = int64_t{1} << 32;
+constexpr int64_t kExactLimit = int64_t{1} << 53;
 constexpr int kLowDigits = 18;
 constexpr int64_t kLowLimit = 1'000'000'000'000'000'000;
 
@@ -149,6 +150,10 @@ Number Sum::Total() const {
 
 Number Sum::Average() const {
   if (decimal_count_ != 0) return DecimalTotal(count_);
+  // Doubles hold both numbers exactly, so the division is the only rounding.
+  if (double_count_ == 0 && integers_ >= -kExactLimit && integers_ <= kExactLimit) {
+    return static_cast<double>(static_cast<int64_t>(integers_)) / static_cast<double>(count_);
+  }
   return DoubleTotal(count_);
 }
 

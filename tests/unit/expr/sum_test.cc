@@ -104,6 +104,19 @@ TEST(Sum, AnAverageIsRoundedOnce) {
   }
 }
 
+TEST(Sum, AnAverageOfIntegersIsTheSameWithADoubleAmongThem) {
+  std::mt19937_64 random(4);
+  for (int round = 0; round < 20000; ++round) {
+    std::vector<Number> numbers(2 + random() % 12, 0);
+    const auto bits = static_cast<int64_t>(random());
+    numbers[0] = bits >> random() % 64;
+    const double average = AverageOf(numbers).ToDouble();
+    numbers[1] = 0.0;
+    ASSERT_EQ(std::bit_cast<uint64_t>(average),
+              std::bit_cast<uint64_t>(AverageOf(numbers).ToDouble()));
+  }
+}
+
 TEST(Sum, DoublesJoinDecimalsExactly) {
   EXPECT_EQ(TotalOf({0.1, *Decimal::FromString("-0.1")}).ToDecimal().ToString(),
             "5.551115123125782702118158340454102E-18");
