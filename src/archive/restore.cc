@@ -1,6 +1,7 @@
 #include "archive/restore.h"
 
 #include <algorithm>
+#include <deque>
 #include <future>
 
 #include "archive/instant.h"
@@ -20,6 +21,7 @@ namespace fs = std::filesystem;
 using Log = std::vector<const Slice*>;
 
 constexpr int kReaders = 8;  // Files that are read at once.
+constexpr size_t kSlicesAhead = 3;
 
 // Calls `read` for each of `items`, which point to slices or files, on several threads.
 template <class Item>
@@ -107,15 +109,18 @@ class Replay {
   uint64_t seconds_ = 0;
 };
 
-// The next slice is read while one is applied.
+// The next slices are read while one is applied, since decompressing takes longer than applying.
 void ReplayLog(const Folder& folder, const Log& log, Replay& replay, const Progress& progress) {
   uint64_t done = 0, total = 0;
   for (const Slice* slice : log) total += slice->bytes;
   const auto read = [&](size_t i) { return folder.ReadSlice(*log[i]); };
-  auto next = std::async(std::launch::deferred, read, 0);
-  for (size_t i = 0; i < log.size(); ++i) {
-    const std::vector<raft::Entry> entries = next.get();
-    if (i + 1 < log.size()) next = std::async(std::launch::async, read, i + 1);
+  std::deque<std::future<std::vector<raft::Entry>>> next;
+  for (size_t i = 0, begun = 0; i < log.size(); ++i) {
+    for (; begun < log.size() && begun <= i + kSlicesAhead; ++begun) {
+      next.push_back(std::async(std::launch::async, read, begun));
+    }
+    const std::vector<raft::Entry> entries = next.front().get();
+    next.pop_front();
     replay.Apply(entries);
     progress("replay", done += log[i]->bytes, total);
   }
