@@ -543,3 +543,12 @@ def test_collations_are_carried_there_and_back(source, target, make_mirror):
         mirror.wait_until(lambda new=new, names=names: documents(new.client.shop.names) == names)
         mirror.finish()
         assert_equal(mirror)
+
+
+def test_a_collated_collection_is_copied_in_batches(make_set, target, make_mirror):
+    source, count = make_set(1, name="old"), 5000
+    names = source.client.shop.create_collection("names", collation={"locale": "en"})
+    names.insert_many({"_id": f"name {n}"} for n in range(count))
+    mirror = make_mirror(source, target).start().following()
+    assert_equal(mirror)
+    assert target.client.admin.command("replSetGetStatus")["applied"] < count / 2
