@@ -2,6 +2,7 @@
 
 Each run holds the rate alone, beside an archiver, beside one stream, beside many, and alone again.
 It takes the options of peak.py, with the one step `hold`. One operation in four is a write.
+A baseline only restores the archive.
 """
 
 import argparse
@@ -72,11 +73,9 @@ def beside_archiver(options: argparse.Namespace, uri: str, archive: Path, hold: 
     return traffic.result() | {"trail, s": statistics.median(trails), "longest, s": max(trails)}
 
 
-def replay(options: argparse.Namespace, archive: Path) -> Figures:
+def replay(options: argparse.Namespace, binary: Path, archive: Path) -> Figures:
     times = restorable(options.underway, archive)
-    base, whole = (
-        restore_seconds(options.underway, archive, times[at]) for at in ("earliest", "latest")
-    )
+    base, whole = (restore_seconds(binary, archive, times[at]) for at in ("earliest", "latest"))
     writes = options.rate * WRITE_SHARE * (WARM_UP_SECONDS + options.hold_seconds)
     return {"base, s": base, "replayed a second": writes / (whole - base)}
 
@@ -155,7 +154,9 @@ def run_once(options: argparse.Namespace, summary: Summary) -> None:
             summary.add("underway", "streams", asyncio.run(beside_streams(layout.uri, timed_hold)))
             summary.add("underway", "alone", hold(len(options.steps)).result())
         os.sched_setaffinity(0, cores)
-        summary.add("underway", "restore", replay(options, archive))
+        summary.add("underway", "restore", replay(options, options.underway, archive))
+        if options.baseline:
+            summary.add("underway", "older restore", replay(options, options.baseline, archive))
 
 
 if __name__ == "__main__":
