@@ -3,6 +3,8 @@
 import os
 import random
 import threading
+from functools import partial
+from itertools import groupby
 from pathlib import Path
 
 from driver_tools import ready_indexes
@@ -59,13 +61,11 @@ class Invoices:
             else:
                 self.model[number] = invoice(number, self.rng)
                 batch.append(ReplaceOne({"_id": number}, self.model[number], upsert=True))
-        replacements = sum(isinstance(each, ReplaceOne) for each in batch)
-
-        def was_sent_whole():  # In a failover PyMongo can send a part, and report success (KB351).
-            result = self.collection.bulk_write(batch)
-            return result.matched_count + result.upserted_count == replacements
-
-        wait_until(was_sent_whole, "a batch of writes")
+        # The driver sends these same commands for one mixed call, but may stop early (KB351).
+        for kind, group in groupby(batch, type):
+            run = list(group)
+            result = wait_until(partial(self.collection.bulk_write, run), "a batch of writes")
+            assert kind is DeleteOne or result.matched_count + result.upserted_count == len(run)
         self.writes += len(batch)
 
     def await_writes(self, count):
