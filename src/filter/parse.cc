@@ -3,6 +3,7 @@
 #include <array>
 #include <functional>
 #include <iterator>
+#include <map>
 #include <utility>
 
 #include "base/error.h"
@@ -72,15 +73,34 @@ bool HasExpression(const Node& node) {
   return node.op == Op::kExpr || std::ranges::any_of(node.children, HasExpression);
 }
 
-// Whether an expression is a $or of few operands, or a $and with such an operand.
-bool HasShortOr(Value spec) {
-  constexpr size_t kMaxOperands = 32;
+constexpr size_t kFewOperands = 32;
+constexpr size_t kMaxSplitBranches = 1000;
+
+// Whether an expression is a $or of up to `most` operands, or a short $and with such an operand.
+bool HasOr(Value spec, size_t most) {
   if (!spec.is(Type::kDocument) || spec.AsView().Count() != 1) return false;
   const auto [name, operands] = spec.AsView().front();
-  if (!operands.is(Type::kArray) || operands.AsView().Count() > kMaxOperands) return false;
-  return name == "$or" ? !operands.AsView().empty()
-                       : name == "$and" &&
-                             std::ranges::any_of(operands.AsView(), HasShortOr, &Element::value);
+  if (!operands.is(Type::kArray)) return false;
+  const size_t count = operands.AsView().Count();
+  if (name == "$or") return count != 0 && count <= most;
+  return name == "$and" && count <= kFewOperands &&
+         std::ranges::any_of(operands.AsView(),
+                             [most](const Element& each) { return HasOr(each.value, most); });
+}
+
+// Whether no field is compared in every branch of a $or, so that no single scan can serve it.
+bool SpansFields(const expr::Expression& disjunction) {
+  const std::vector<expr::Expression::Disjunction> found = disjunction.Disjunctions();
+  if (found.size() != 1) return false;
+  std::map<std::string_view, size_t> leading;  // For each path, the branches in a row that have it.
+  size_t seen = 0;
+  for (const auto& branch : found.front()) {
+    for (const auto& comparison : branch) {
+      if (size_t& count = leading[comparison.path]; count == seen) ++count;
+    }
+    ++seen;
+  }
+  return std::ranges::none_of(leading, [seen](const auto& each) { return each.second == seen; });
 }
 
 // Joins nodes by kAnd or kOr, keeping the shapes that node.h promises. One node needs no vector.
@@ -223,17 +243,23 @@ class Parser {
     return TextNode(operand.AsView());
   }
 
-  // A short $or becomes one of the filter's own, each of whose branches can have an index.
+  // A $or becomes one of the filter's own, each of whose branches can have an index. A long one
+  // costs less whole, so it does only if it needs several indexes.
   Node Expression(Value spec) const {
-    if (HasShortOr(spec)) {
-      const auto [name, operands] = spec.AsView().front();
-      Junction junction(name == "$or" ? Op::kOr : Op::kAnd);
-      for (const Element& operand : operands.AsView()) junction.Add(Expression(operand.value));
-      return junction.Finish();
+    const bool may_split = HasOr(spec, kMaxSplitBranches);
+    if (may_split && (spec.AsView().front().name == "$and" || HasOr(spec, kFewOperands))) {
+      return Split(spec.AsView().front());
     }
     expr::Expression expression = expr::Expression::Parse(spec, *variables_);
     memory_.Add(MemoryCharge::kStepBytes + kCopies * expression.ComparedBytes());
+    if (may_split && SpansFields(expression)) return Split(spec.AsView().front());
     return CompiledNode(Op::kExpr, {}, {.expression = std::move(expression)});
+  }
+
+  Node Split(const Element& call) const {
+    Junction junction(call.name == "$or" ? Op::kOr : Op::kAnd);
+    for (const Element& operand : call.value.AsView()) junction.Add(Expression(operand.value));
+    return junction.Finish();
   }
 
   // Plans treat it as they do any $expr that no index serves.

@@ -5,6 +5,7 @@ from pymongo import IndexModel
 
 COUNT = 6000
 JOIN = {"$lookup": {"from": "payments", "localField": "_id", "foreignField": "_id", "as": "paid"}}
+LONG_OR = {"$or": [{"$eq": [("$_id", "$issued")[n % 2], n]} for n in range(34)]}
 UNWIND = {"$unwind": "$paid"}
 FIFTH = {"$eq": ["$customer", 5]}
 BY_ID = {"$sort": {"_id": 1, "number": 1}}
@@ -42,6 +43,8 @@ SHAPES = {
     ],
     "quoted prefix": [match(number={"$regex": r"\A\QR-0123\E", "$options": "m"}), BY_ID],
     "or in an expr": [{"$match": {"$expr": {"$or": [FIFTH, {"$eq": ["$issued", 7]}]}}}, BY_ID],
+    "long or in an expr": [match(**{"$expr": LONG_OR}), BY_ID],
+    "long or in part of an expr": [match(**{"$expr": {"$and": ["$status", LONG_OR]}}), BY_ID],
     "or in an or": [
         either({"issued": 7}, {"note": None, "$or": [{"customer": 5}, {"to.zip": 5}]}),
         BY_ID,
