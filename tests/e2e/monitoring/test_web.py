@@ -11,6 +11,7 @@ import ssl
 import subprocess
 import time
 from html.parser import HTMLParser
+from pathlib import Path
 
 import pytest
 from harness import BINARY, TIMEOUT, underway, wait_until
@@ -101,6 +102,17 @@ def test_metrics_count_work_and_logs_are_json(make_set):
     assert get(port, "/metrics", method="POST")[0] == 405
     assert get(port, "/metrics", Host="elsewhere.example")[0] == 421
     assert get(port, "/../log")[0] == 404
+
+
+def test_the_manual_lists_every_metric(make_set):
+    members = make_set(1, start=False)
+    (port,) = start_with_http(members)
+    members.start()
+    served = re.findall(r"^# HELP underway_(\w+)", get(port, "/metrics")[1], re.MULTILINE)
+    page = (Path(__file__).resolve().parents[3] / "docs" / "monitoring.md").read_text()
+    cells = re.findall(r"^\|([^|]*)", page.partition("## Metrics")[2], re.MULTILINE)
+    listed = re.findall(r"`(\w+)`", "".join(cells))
+    assert set(listed) == {*served, "archive_age_seconds"}  # That needs an archive.
 
 
 def test_metrics_need_a_login_when_the_member_does(make_set, tmp_path):
