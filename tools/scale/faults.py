@@ -35,14 +35,16 @@ def long_job(length: float) -> list[Fault]:
     return sorted(faults, key=lambda fault: fault.at)
 
 
-def at_random(replica_set: ReplicaSet, length: float, mean_gap: float) -> list[Fault]:
+def at_random(
+    replica_set: ReplicaSet, length: float, mean_gap: float, actions: list[Action]
+) -> list[Fault]:
     """One member at a time, and the leader about as often as all the others."""
     draw = random.Random(replica_set.name)
     faults = []
     at = draw.uniform(0, mean_gap)
     while at < length:
         place = draw.choice([None, draw.randrange(len(replica_set.addresses))])
-        (action,) = draw.choices(list(ODDS), list(ODDS.values()))
+        (action,) = draw.choices(actions, [ODDS[each] for each in actions])
         faults.append(Fault(at, place, action, draw.uniform(1, 10)))
         at += faults[-1].seconds + draw.uniform(0.5, 1.5) * mean_gap
     return faults

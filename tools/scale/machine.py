@@ -49,7 +49,7 @@ def long_faults(member: Member, options: argparse.Namespace) -> None:
 
 
 def random_faults(member: Member, options: argparse.Namespace) -> None:
-    schedule = faults.at_random(member.set, options.seconds, options.mean_gap)
+    schedule = faults.at_random(member.set, options.seconds, options.mean_gap, options.actions)
     faults.suffer(member, schedule, options.start_at, terminated)
 
 
@@ -57,6 +57,7 @@ def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--sets", type=Path, required=True, help="one URI a line")
     parser.add_argument("--host", required=True, help="this machine's name in those URIs")
+    parser.add_argument("--port", default="", help="act only on the member with this port")
     parser.add_argument("--data", type=Path, required=True, help="holds the members' directories")
     parser.add_argument("--out", type=Path, required=True, help="for logs and records")
     parser.add_argument("--start", default=START, help="runs a member; default: %(default)s")
@@ -78,6 +79,7 @@ def parse() -> argparse.Namespace:
     command.add_argument("--start-at", type=float, required=True, help="seconds since 1970")
     command.add_argument("--seconds", type=float, required=True)
     command.add_argument("--mean-gap", type=float, default=30, help="seconds, in each set")
+    command.add_argument("--actions", nargs="+", choices=faults.ODDS, default=list(faults.ODDS))
     return parser.parse_args()
 
 
@@ -89,6 +91,7 @@ def main() -> None:
         for replica_set in read_sets(options.sets)
         for address in replica_set.addresses
         if address.rpartition(":")[0] == options.host
+        and options.port in ("", address.rpartition(":")[2])
     ]
     if not members:
         raise SystemExit(f"{options.sets} names no member on {options.host}")
