@@ -115,7 +115,8 @@ class Day:
             result["tries"] = self.run("mirror-finish", "mirror", "finish", *ends)
             (self.out / "source.rate").write_text("stop")
             old.wait(PATIENCE_SECONDS)  # It fails, because the source now refuses its writes.
-            result["ok"] = mirror.wait(PATIENCE_SECONDS) == 0
+            wrong = json.loads((self.out / "source.out").read_text())["wrong"]
+            result["ok"] = mirror.wait(PATIENCE_SECONDS) == 0 and wrong == 0
 
     def change(self) -> float:
         """Returns a time in the middle of the migration."""
@@ -164,7 +165,7 @@ class Day:
             archiver = self.launch("archive", *archive)
             baseline = through_kills(lambda: Baseline.of(client))
             consumer, writer = Consumer(options.uri, self.out / "events"), Writer(options.uri)
-            traffic = self.traffic("traffic", options.uri, options.rate)
+            traffic = self.traffic("traffic", options.uri, options.rate, "--status-share=0.001")
             wait_for(lambda: self.ask("archive", "status", options.archive))
         with self.step("the copy equals the source") as result:
             result |= {"ok": source.result() == baseline.totals} | baseline.totals
@@ -184,7 +185,8 @@ class Day:
             wait_for((self.out / "calm").exists)
             in_outage = time.time() - options.outage_ago
             wait_for(lambda: self.ask("status", *self.to_set))
-        second_restore = pool.submit(lambda: first_restore.result() or self.restore(in_outage, check))
+        first_restore.result()
+        second_restore = pool.submit(self.restore, in_outage, check)
         with self.step("audit every member") as result:
             writer.end()
             (self.out / "traffic.rate").write_text("stop")

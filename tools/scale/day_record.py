@@ -76,7 +76,8 @@ class Consumer(threading.Thread):
                 what = f"{event['ns']['coll']} {event['operationType']} {key}"
                 file.write(f"{wall} {what} {fields.get('rev', 0)} {int(fields.get('due', 0))}\n")
                 lag = int(time.time() * 1000) - wall
-                self.figures["worstLagMs"] = max(self.figures["worstLagMs"], lag)
+                if lag > self.figures["worstLagMs"]:
+                    self.figures |= {"worstLagMs": lag, "worstLagFromMs": wall}
                 self.reached_ms = wall
 
     def _events(self) -> Iterator[Mapping[str, Any]]:
