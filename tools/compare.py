@@ -50,7 +50,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--no-peak", action="store_true", help="time only the builds")
     add("--job", choices=["index", "unique", "none"], default="index", help="the build, if any")
     add("--underway", type=Path, default=ROOT / "build/underway", help="also the generator")
-    add("--baseline", type=Path, help="an older Underway, to run as a third system")
+    add("--baseline", type=Path, action="append", default=[], help="an older Underway; may repeat")
     add("--mongod", type=Path, help=f"by default {MONGODB_VERSION}, installed from conda-forge")
     add("--postgres", type=Path, help=f"by default {POSTGRESQL_VERSION}, from conda-forge too")
     add("--beside", choices=["mongodb", "postgresql"], help="only this one")
@@ -73,7 +73,7 @@ def installed_mongod() -> Path:
 
 
 def underways(options: argparse.Namespace) -> list[System]:
-    older = [System("baseline", options.baseline)] if options.baseline else []
+    older = [System(f"baseline{n}", path) for n, path in enumerate(options.baseline, 1)]
     return [System("Underway", options.underway), *older]
 
 

@@ -11,7 +11,7 @@ from typing import Any
 Report = dict[str, Any]
 
 WIDTH, LEFT, RIGHT, TOP, PANEL, GAP = 820, 60, 20, 60, 190, 50
-COLORS = ("#c2571a", "#1f6fb2", "#6b6b6b")
+COLORS = ("#c2571a", "#1f6fb2", "#6b6b6b", "#2e8b57")
 
 
 @dataclass(frozen=True)
@@ -74,7 +74,7 @@ def draw(reports: dict[str, Report]) -> str:
     parts = [f'<rect width="{WIDTH}" height="{height}" fill="white"/>']
     for i, (name, report) in enumerate(reports.items()):
         label = f"{name}: live after {report['jobs'][0]['liveSeconds']:.1f} s"
-        parts.append(text(LEFT + 250 * i, 22, label, color=COLORS[i]))
+        parts.append(text(LEFT + 250 * (i % 3), 22 + 16 * (i // 3), label, color=COLORS[i]))
     for i, direction in enumerate(("read", "write")):
         parts += panel(list(reports.values()), direction, TOP + i * (PANEL + GAP))
     caption = "Seconds since the build began. Shaded: until every member has the index."
