@@ -37,6 +37,34 @@ size_t BytesInReply(const StatementResult& result) {
                         : kUpsertedBytes + id.bytes().size();
 }
 
+// An operator within `value` that release 0.5.2 lacks, or nothing. $text needs an index that it
+// lacks too.
+std::string_view NewOperatorIn(bson::Value value) {
+  constexpr std::string_view kNames[] = {"$jsonSchema", "$stdDevPop",  "$stdDevSamp",
+                                         "$median",     "$percentile", "$firstN",
+                                         "$lastN",      "$minN",       "$maxN"};
+  if (!value.is(bson::Type::kDocument) && !value.is(bson::Type::kArray)) return {};
+  for (const bson::Element& field : value.AsView()) {
+    if (std::ranges::count(kNames, field.name) != 0) return field.name;
+    if (const std::string_view name = NewOperatorIn(field.value); !name.empty()) return name;
+  }
+  return {};
+}
+
+// A leader of that release would abort such a job, or resume it without its collation.
+std::optional<Error> RefusalInMixedSet(const Action& action) {
+  const Statement& statement = action.statement();
+  std::string_view feature = action.collator() != nullptr ? "a collation" : "";
+  for (const bson::Value part :
+       {statement.filter.AsDocument(), statement.update, statement.array_filters.AsArray()}) {
+    if (feature.empty()) feature = NewOperatorIn(part);
+  }
+  if (feature.empty()) return std::nullopt;
+  return Error(
+      Code::kIllegalOperation,
+      fmt::format("a job with {} needs every member to run release 0.6.0 or later", feature));
+}
+
 }  // namespace
 
 class Execution::Held {
@@ -443,10 +471,8 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
     throw Wait{outcome_.position, "the set is overloaded"};
   }
   if (!fits) error = RefusalOfJob();
-  // An older leader would resume it without its collation.
-  if (!fits && !error && planned.action->collator() && draft.basis().set_version < kSetVersion7) {
-    error.emplace(Code::kIllegalOperation,
-                  "a job with a collation needs every member to run release 0.6.0 or later");
+  if (!fits && !error && draft.basis().set_version < kSetVersion7) {
+    error = RefusalInMixedSet(*planned.action);
   }
   if (error) {
     selection.reset();
