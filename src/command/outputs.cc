@@ -220,7 +220,9 @@ Task Parse(Call& call) {
     if (--left > 0) stages.Push(each.value);
   }
   task.stages = stages.Finish();
-  if (aggregate::BeginsWithDocuments(task.stages) && request.body.front().value.IsNumber()) {
+  if (request.body.front().value.IsNumber()) {
+    if (!aggregate::BeginsWithDocuments(task.stages))
+      Unsupported(fmt::format("{} in {{aggregate: 1}} without $documents", stage.name));
     task.from = request.NamespaceOf(kNoCollection);
   } else {
     catalog::CheckNamespace(task.from = request.Namespace());

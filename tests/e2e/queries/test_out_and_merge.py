@@ -93,6 +93,8 @@ def test_where_a_pipeline_may_not_write(shared_set, db, name):
         db.c.aggregate([{name: "view"}])
     with refused(naming=name):
         db.c.aggregate([{name: "t"}, {"$limit": 1}])
+    with refused(238, "$documents"):
+        db.aggregate([{"$listLocalSessions": {}}, {name: "t"}])
     with db.client.start_session() as session, refused(263):
         session.with_transaction(lambda _: db.c.aggregate([{name: "t"}], session=session))
     with pytest.raises(PyMongoError, match="not primary.*read preference"):
