@@ -35,12 +35,14 @@ bool Compactor::CompactOnce() {
   }
   const bool due =
       std::cmp_greater_equal(CountTables(db_, family_, 0), CompactionLimits::kLevel0Tables);
+  if (!due) awaits_level0_ = false;
   if (!due && settled_at_ == older) return false;
   const Levels levels = List();
   const CompactionLimits limits = hooks_.limits();
   debt_bytes_ = CompactionDebt(levels, limits);
   const auto waiting = std::ranges::count(levels[0], false, &ListedTable::busy);
   const bool behind = static_cast<size_t>(waiting) >= kBehindAtTables;
+  awaits_level0_ = due && std::cmp_less(waiting, levels[0].size()) && !levels[0].back().busy;
   if (!claimed_.empty() && !behind) return false;
   const std::optional<CompactionPlan> plan = PickCompaction(levels, limits);
   settled_at_ = plan || debt_bytes_ > 0 ? std::nullopt : std::optional(older);

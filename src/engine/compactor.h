@@ -37,6 +37,8 @@ class Compactor {
 
   bool idle() const { return awake_ == 0; }
   uint64_t debt_bytes() const { return debt_bytes_; }
+  // Level 0 was due at the last look, but a merge among its newer tables held some of them.
+  bool awaits_level0() const { return awaits_level0_; }
 
  private:
   // Returns whether it has compacted anything.
@@ -50,6 +52,7 @@ class Compactor {
   std::atomic<bool> woken_ = false;
   std::atomic<int> awake_ = 0;
   std::atomic<uint64_t> debt_bytes_ = 0;
+  std::atomic<bool> awaits_level0_ = false;
   std::mutex mutex_;
   std::set<std::string> claimed_;  // By plans, of which RocksDB may not have heard yet.
   std::optional<int> settled_at_;  // The tables beneath level 0, if nothing was due last time.

@@ -34,7 +34,7 @@ void SmallTables::OnFlushed(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family
 void SmallTables::Add(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
                       const std::string& table, uint64_t bytes) {
   Candidates& candidates = candidates_[family->GetID()];
-  if (CountAllTables(db, family) > kMostTables) {
+  if (awaited_(family) || CountAllTables(db, family) > kMostTables) {
     candidates = {};
     return;
   }

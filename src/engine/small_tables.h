@@ -21,9 +21,12 @@ namespace underway::engine {
 class SmallTables {
  public:
   using Merged = std::function<void(rocksdb::ColumnFamilyHandle*)>;
+  // Whether a compaction waits for all of level 0. Merges in a row would never let it begin.
+  using Awaited = std::function<bool(rocksdb::ColumnFamilyHandle*)>;
   explicit SmallTables(
-      runtime::Scheduler& scheduler, Merged merged = [](auto*) {})
-      : scheduler_(scheduler), merged_(std::move(merged)) {}
+      runtime::Scheduler& scheduler, Merged merged = [](auto*) {},
+      Awaited awaited = [](auto*) { return false; })
+      : scheduler_(scheduler), merged_(std::move(merged)), awaited_(std::move(awaited)) {}
 
   // Returns at once.
   void OnFlushed(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, std::string table,
@@ -43,6 +46,7 @@ class SmallTables {
 
   runtime::Scheduler& scheduler_;
   const Merged merged_;
+  const Awaited awaited_;
   std::map<uint32_t, Candidates> candidates_;  // By family.
   // If it falls behind, RocksDB takes the tables itself, and what is queued ends at once.
   Pool thread_{"small-tables", 1};

@@ -312,6 +312,11 @@ void Database::OnTablesChanged(rocksdb::ColumnFamilyHandle* family) {
   if (engine::CountTables(*db_, family, 0) >= engine::kManyTables) scheduler_->HurryUpkeep();
 }
 
+bool Database::AwaitsLevel0(rocksdb::ColumnFamilyHandle* family) const {
+  const auto& compactor = compactors_[family->GetID()];
+  return compactor && compactor->awaits_level0();
+}
+
 bool Database::HasManyLevel0Tables() const {
   return std::ranges::any_of(handles_, [this](rocksdb::ColumnFamilyHandle* family) {
     return engine::CountTables(*db_, family, 0) >= engine::kManyTables;

@@ -64,6 +64,7 @@ class Database {
   // After each change of its tables. Well before writes stall, lets flushes and compactions go at
   // once.
   void OnTablesChanged(rocksdb::ColumnFamilyHandle* family);
+  bool AwaitsLevel0(rocksdb::ColumnFamilyHandle* family) const;
   uint64_t PendingCompactionBytes() const;
   bool WritesAreSlowed() const;
   bool HasManyLevel0Tables() const;  // In any family.
@@ -192,7 +193,8 @@ class Database {
       excused_;  // See ExcuseLevel0. These two are the watch's.
   bool compactions_off_ = false;
   std::unique_ptr<runtime::Periodic> stall_watch_;
-  engine::SmallTables small_tables_{*scheduler_, [this](auto* family) { RefreshLookup(family); }};
+  engine::SmallTables small_tables_{*scheduler_, [this](auto* family) { RefreshLookup(family); },
+                                    [this](auto* family) { return AwaitsLevel0(family); }};
   const std::shared_ptr<engine::TableMemory> table_memory_;
   std::array<std::unique_ptr<engine::FamilyLookup>, kFamilyCount> lookups_;
   uint64_t used_memtables_ = 0;                                              // As of the last step.

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "engine/compactor.h"
 #include "support/temp_dir.h"
 
 namespace underway::engine {
@@ -102,6 +103,36 @@ TEST_F(SmallTablesTest, GoesOnMergingWhileACompactionHoldsOlderTables) {
   compaction.join();
   EXPECT_LE(NewestFirst().size(), 2);
   EXPECT_EQ(Get("small"), "19");
+}
+
+TEST_F(SmallTablesTest, LetsACompactorThatItHasHeldUpGoFirst) {
+  Compactor compactor(*db_, db_->DefaultColumnFamily(), 1,
+                      {.limits = [] { return CompactionLimits{}; }});
+  const auto look = [&] {
+    for (compactor.Wake(); !compactor.idle();) std::this_thread::yield();
+  };
+  SmallTables yielding(scheduler_, [](auto*) {}, [&](auto*) { return compactor.awaits_level0(); });
+  yielding.Stop();
+  // It has fallen behind, so these are all flushed before it hears of the first.
+  constexpr size_t kBacklog = 9;
+  for (size_t i = 0; i < CompactionLimits::kLevel0Tables + kBacklog; ++i) {
+    const bool first = i == CompactionLimits::kLevel0Tables;
+    ASSERT_TRUE(db_->Put({}, first ? "held" : "small", "v").ok() && db_->Flush({}).ok());
+  }
+  const std::vector<rocksdb::SstFileMetaData> tables = NewestFirst();
+  std::jthread merges([&] {
+    for (size_t i = kBacklog; i-- > 0;) {
+      yielding.OnFlushed(*db_, db_->DefaultColumnFamily(), tables[i].name, tables[i].size);
+    }
+  });
+  hold_.reached.wait();
+  look();
+  hold_.released.count_down();
+  merges.join();
+  EXPECT_EQ(NewestFirst().size(), tables.size() - 2);  // Only the merge that had begun.
+  look();
+  EXPECT_THAT(NewestFirst(), testing::IsEmpty());
+  EXPECT_FALSE(compactor.awaits_level0());
 }
 
 }  // namespace
