@@ -40,7 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--cache-mb", type=int, default=600)
     add("--cores", type=int, default=6, help="for the member; the generator gets the rest")
     add("--rate", type=int, default=60_000, help="writes a second, unless flat out")
-    add("--sessions", type=int, default=512)
+    add("--sessions", type=int, default=512, help="flat out; a high rate gets more")
     add("--seconds", type=float, default=30, help="of each step, or before its job")
     add("--warm-up", type=float, default=5)
     add("--warm", action="store_true", help="leave the tables in the kernel's cache")

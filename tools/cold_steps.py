@@ -34,6 +34,8 @@ AT_A_RATE: dict[str, Flags] = {
 }
 STEPS = [*FLAT_OUT, "beside", *AT_A_RATE]
 WRITE_SHARE = 0.95  # At a rate. The few reads are there for their latency.
+# At a rate, writes get half of the sessions. Those must not run out before writes take this long.
+LONGEST_WRITE_SECONDS = 0.025
 HOT_DOCUMENTS = 10_000
 POLL_SECONDS = 0.05
 
@@ -113,6 +115,7 @@ class Steps:
     def run_traffic(self, number: int, step: str) -> Figures:
         rate = round(self.options.rate / WRITE_SHARE)
         at_rate = AT_A_RATE.get(step, {}) | {"--rate": rate, "--write-share": WRITE_SHARE}
+        at_rate["--sessions"] = max(self.options.sessions, round(2 * rate * LONGEST_WRITE_SECONDS))
         generator = self.start(number, step, FLAT_OUT.get(step, at_rate))
         first = self.meter.read()
         with self.cold():
