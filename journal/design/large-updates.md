@@ -25,3 +25,6 @@ only the first affects arrays.
 | An array of 14 MB | 35.0; 38.1; 36.6 | 22.1; 22.5; 22.8 | 11.5; 13.1; 13.6 |
 
 That is 1.7 to 1.8 times MongoDB's median, which **misses** the goal of 1.5. MongoDB's means for the two larger documents are higher than Underway's: 16.5 and 28.3 ms against 14.8 and 22.7.
+
+Before release 0.6.0, three more runs on a busy machine gave 1.9 to 2.4 times MongoDB's median. A profile of the 14 MB array showed eleven passes over the document, each of 3 to 7% of the samples: six copies, three comparisons and two hashes.
+Two comparisons could skip the fields that no operator names. That would save about a seventh, miss the goal still, and touch the descriptions of change events, so it was not built.

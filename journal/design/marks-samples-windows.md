@@ -39,3 +39,5 @@ version of its key, is exact, but memtables and tables without columns cannot be
 A window from the partition's start to the current document now has no queue, a rank reads the document in place, and a new output is appended. Comparing whole-numbered edges
 as integers made no difference that these runs can show. Before the change, 45% of a rank was fetching documents in the order of the index, which MongoDB does too. A scan of columns and a sort was cheaper
 for the same documents, 318 against 561 ms, though by one field and not two. The planner does not try it, since such a sort could outgrow its memory. That is the next step.
+
+An exact average took 16% of a moving average. While the sum is an integer of up to 2⁵³, one division of doubles gives the same bits. That took the moving average from 596 ms to 502-520, a gain of 2.1x to 2.2x over MongoDB.

@@ -498,3 +498,18 @@ figures leave out the network and disks of [the earlier runs](large-requests.md#
 | Find the 15 MB document | 0.5; 0.8; 0.7 | 1.3; 2.6; 2.1 |
 | Find 100,000 invoices | 0.5; 1.1; 0.7 | 2.5; 3.6; 2.1 |
 | Total every firm's invoices | 0.7; 0.6; 0.8 | 1.9; 1.8; 1.7 |
+
+## A long `$or` in `$expr`
+
+A `$or` of over 32 branches in `$expr` stayed one expression, and so scanned the collection if its branches tested different fields. Splitting every `$or` of up to 1,000 branches ended that, but
+slowed those that one scan already served. So a long one is split only if no field is compared in every branch. The times are in ms, the least of up to seven on 20,000 documents, on two cores of a busy machine.
+
+| Filter | MongoDB 7.0 | Before | Always split | Split if it spans fields |
+|---|--:|--:|--:|--:|
+| 40 equalities on two fields | 1.4 | 69 | 1.3 | 1.3 |
+| 1,000 of them | 138 | 1,166 | 139 | 141 |
+| 300 of them, the first five by `_id` | 7.0 | 4.9 | 10.7 | **9.9** |
+| 1,000 on one field | 188 | 60 | 85 | 57 |
+| The same, and an equality on `_id` | 8.2 | 3.8 | 9.8 | 4.0 |
+
+The first five by `_id` of 40 equalities take **6 ms**, before and after, against MongoDB's 1.4. On 400 random filters of 32 to 120 branches, of which 210 ran as unions, all answers agreed with MongoDB's.
