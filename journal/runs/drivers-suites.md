@@ -33,6 +33,6 @@ PyMongo's set-up was changed not to ask for `getCmdLineOpts`. Tests that need fa
 | MongoDB's internal operator `$_internalSchemaXor` | | 1 |
 
 Five tests meet KB849 when their client picks a follower, and two of those also need `$listLocalSessions`. A follower would have to pass the writes to the leader under its client's rights, and no
-member passes on a client's request today. That was too large for the end of a release. Two races in Mongoose's tests of `watch`, seen earlier, did not occur in three runs.
+member passes on a client's request today. That was too large for the end of a release. Two races in tests of `watch`, seen earlier, did not recur.
 
 Five tests passed once these were fixed: the words for an unknown stage or modifier, the words and name of a breach of the stable API, and `keyPattern` and `keyValue` for a duplicate in `$merge`.
