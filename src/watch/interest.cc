@@ -39,8 +39,8 @@ bool Scope::Holds(const event::Event& event) const {
   const std::string_view name = event.collection_name();
   const std::string_view of = event.database();
   if (name.starts_with("system.")) return false;
-  if (database.empty()) return of != "admin" && of != "config" && of != "local";
   if (event.Is(Kind::kRename) && Holds({.ns = event.notice->to})) return true;
+  if (database.empty()) return of != "admin" && of != "config" && of != "local";
   return of == database && (collection.empty() || name == collection);
 }
 

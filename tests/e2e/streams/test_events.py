@@ -166,6 +166,15 @@ def test_a_rename_ends_the_streams_of_both_names(db):
     assert rename["to"] == insert["ns"] == {"db": db.name, "coll": "b"}
 
 
+def test_a_stream_of_the_set_sees_a_rename_out_of_admin(db):
+    admin, moved = db.client.admin, {"db": db.name, "coll": "moved"}
+    admin.moved.insert_one({})
+    with db.client.watch([{"$match": {"$or": [{"to": moved}, {"ns": moved}]}}]) as stream:
+        admin.command("renameCollection", "admin.moved", to=f"{db.name}.moved")
+        db.moved.insert_one({})
+        assert next(stream)["operationType"] == "rename"
+
+
 def test_an_event_past_the_limit_fails_unless_it_is_split(db):
     c = db.create_collection("c", **IMAGES)
     c.insert_one({"_id": 1, "text": "a" * 9_000_000})
