@@ -73,6 +73,12 @@ Control BeginPause(Link& source, Link& target, const std::string& id) {
   });
 }
 
+// The first half of Underway's UUIDs is the set's id, which a restore changes.
+bool SameCollection(const Set& set, std::string_view uuid, std::string_view other) {
+  const size_t from = set.is_underway ? uuid.size() / 2 : 0;
+  return uuid.size() == other.size() && uuid.substr(from) == other.substr(from);
+}
+
 }  // namespace
 
 Control RequireMirror(Link& source, Link& target) {
@@ -205,7 +211,10 @@ void Discard(Link& target, const std::string& id) {
   const auto contents = LoadRecord<Contents>(target, id);
   const bson::View where = control.scope.where;
   for (const auto& [name, listed] : List(target, control.scope)) {
-    const bool is_copy = std::ranges::count(contents.pairs, listed.uuid, &Pair::target_uuid) != 0;
+    const auto is_its_pair = [&, &uuid = listed.uuid](const Pair& pair) {
+      return SameCollection(target.set(), pair.target_uuid, uuid);
+    };
+    const bool is_copy = std::ranges::any_of(contents.pairs, is_its_pair);
     if (where.empty() && (is_copy || listed.is_view)) {
       target.Drop(Namespace::Parse(name));
     } else if (is_copy) {

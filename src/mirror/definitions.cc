@@ -107,7 +107,8 @@ const collation::Collator* CollatorOf(View definition) {
 
 void AddCreateOptions(bson::Builder& create, View options, bool to_underway) {
   for (const bson::Element& option : options) {
-    if (option.name == "collation") {  // Without its version, which another MongoDB may refuse.
+    if (option.name == "temp") continue;  // MongoDB's mark on the collection that a $out fills.
+    if (option.name == "collation") {     // Without its version, which another MongoDB may refuse.
       create.Add(option.name, collation::SpecOf(CollatorOf(options)));
     } else if (option.name != "comment") {
       create.Add(option);

@@ -552,3 +552,34 @@ def test_a_collated_collection_is_copied_in_batches(make_set, target, make_mirro
     mirror = make_mirror(source, target).start().following()
     assert_equal(mirror)
     assert target.client.admin.command("replSetGetStatus")["applied"] < count / 2
+
+
+def test_the_temporary_collection_of_a_mongodb_out_is_followed(make_set, target, make_mirror):
+    source = make_set(1, kind=MongoSet)
+    db = source.client.shop
+    fill(db.c, 10)
+    mirror = make_mirror(source, target).start().following()
+    # These are the steps of a $out, which could not be held in its middle.
+    by_id = {"v": 2, "key": {"_id": 1}, "name": "_id_"}
+    create = {"create": "tmp.agg_out.1", "temp": True, "idIndex": by_id}
+    source.client.admin.command("applyOps", [{"op": "c", "ns": "shop.$cmd", "o": create}])
+    fill(db["tmp.agg_out.1"], 10)
+    mirror.wait_until(lambda: target.client.shop["tmp.agg_out.1"].count_documents({}) == 10)
+    db["tmp.agg_out.1"].rename("report")
+    mirror.finish()
+    assert_equal(mirror)
+
+
+@pytest.mark.parametrize("where", [[], ["--where", '{"b": 0}']], ids=["all", "some"])
+def test_a_restored_target_discards_its_copy(make_set, target, make_mirror, tmp_path, where):
+    source = make_set(1, name="old")
+    fill(source.client.shop.c, 100)
+    mirror = make_mirror(source, target, *where).start().following()
+    underway("backup", tmp_path / "backup", "--uri", target.uri)
+    mirror.kill()
+    restored = make_set(1, name="new", start=False)
+    underway("restore", tmp_path / "backup", "--dir", restored.members[0].dir)
+    copy = restored.start().client.shop.c
+    assert copy.count_documents({}) > 0
+    underway("mirror", "abort", "--discard", "--from", source.uri, "--to", restored.uri)
+    assert copy.count_documents({}) == 0
