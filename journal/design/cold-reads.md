@@ -78,8 +78,9 @@ Each cell is a second, and µs each, in one run of 6 to 8 s. The sides took turn
 
 Longer runs of writes, not in turn, gave 42,200 at 104 µs before and 51,400 at 84 with the lookup alone. **The goals of 40 µs and 80,000 writes are missed.**
 
-**Writes got cheaper, but were slower in all three short pairs, and that is not explained.** Cores were idle, and the log compressed more, so its syncs were slower. In the two cold runs the host also took 3.5 and 1.1 cores away, and others
-used the disk. But a sync may also wait behind 160 reads where it used to wait behind 96. That needs a quiet disk, and a trial with a lower limit.
+**Writes got cheaper, but were slower in all three short pairs.** Cores were idle, and the log compressed more, so its syncs were slower. In the two cold runs the host also took 3.5 and 1.1 cores away, and others
+used the disk. But a sync may also wait behind 160 reads where it used to wait behind 96. That guess was wrong.
+[On a quiet machine](../runs/cold-data-runs.md#the-slower-writes-that-were-not) writes were half as fast again as before, in three turns of three, and the limit made no difference.
 
 An LZ4 decoder that copies fixed lengths instead of branching lost: 2.7 µs for a block of invoices against the library's 2.2, and twice the time on indexes. It was never committed.
 

@@ -63,7 +63,7 @@ Rows marked * count a table that only moves as free, which it is not: RocksDB re
 | **That, with piles** (`71a391a`) | 7,600 | 3,100 | 10.8 | Kept |
 | That, with new keys cut apart | 7,300 | 3,200 | 10.9 | Too little for another rule |
 
-A pile is a table of level 0 that is merged from several flushes. Six of them raise the stack of runs with no change of format. They begin once the family is 32 times its level 0, and 16 GB, so only models and unit tests have made one.
+A pile is a table of level 0 that is merged from several flushes. Six of them raise the stack of runs with no change of format. They begin once the family is 32 times its level 0, and 16 GB. [A running member has made them](../runs/cold-data-runs.md#piles-on-a-running-member).
 On RocksDB, `compaction_bench --turnover 1.5` gave 5,100, 6,600, 6,800, 7,300 and 7,800 bytes in its five rounds, with 1,900 tables. It had not settled, and the earlier picker was not run beside it. **The goal of 4 KB is missed.**
 
 More levels are still the best lead. They were left since RocksDB puts an ingested table in the deepest level, which 0.5.2 could not open in a copy, and since an existing last level can be moved only by rewriting it.
