@@ -375,7 +375,11 @@ class Planner {
     }
     // A drain needs no more room, and frees the side buffer.
     if (unfinished.begun && (targets.empty() || targets[0].mode == store::Mode::kDrain)) return {};
-    if (migration && inputs_.standing.may_ask) {
+    // Writes cannot be deferred while a build has begun, so a turn would never end.
+    const bool builds = std::ranges::any_of(collection.layout().live.targets, [](const auto& each) {
+      return each.mode != store::Mode::kDirect;
+    });
+    if (migration && inputs_.standing.may_ask && !builds) {
       // One that has begun asks in good time, and goes on beside the old copy meanwhile.
       const bool runs_out =
           needed > free || (free < live / 8 && free < BytesToCome(collection, work, targets));

@@ -164,6 +164,19 @@ TEST_F(InPlaceTest, WaitsForItsTurnAndPrefersToKeepServing) {
   EXPECT_EQ(TightPlan().work.at(0).way, Way::kBeside);
 }
 
+TEST_F(InPlaceTest, AsksForNoTurnBesideABuildThatHasBegun) {
+  Load(1500);
+  StartBuild({Spec("note", R"({"note": 1})")});
+  store().Run([&](store::Step& step) { step.BeginIndex(id_, Definition().indexes.back().id, {}); });
+  const catalog::JobId job = StartMigration(kFormat2);
+  Plan plan = MakePlan(*db_->Current(), {.room = {.bytes = 0, .in_place_bytes = 1 << 30},
+                                         .long_without_room = true,
+                                         .standing = standing_});
+  EXPECT_THAT(plan.work, IsEmpty());
+  EXPECT_FALSE(plan.unfinished[job].wants_aside);
+  EXPECT_THAT(plan.unfinished[job].note, HasSubstr("disk space"));
+}
+
 TEST_F(InPlaceTest, FreesNoTableWhileAMajorityLackWholeCopies) {
   Load(1500);
   StartMigration(kFormat2);
