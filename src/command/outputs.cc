@@ -290,9 +290,15 @@ void Outputs::Sweep() {
   const std::string own = fmt::format("{}{}.", kUnfinishedPrefix, term.number());
   const auto snapshot = member_.store().Current();
   for (const auto& [ns, collection] : snapshot->catalog().collections) {
-    if (CollectionOf(ns).starts_with(kUnfinishedPrefix) && !CollectionOf(ns).starts_with(own)) {
-      member_.writer().Change(catalog::DropCollection{ns}, [](const auto&) {});
-    }
+    if (!CollectionOf(ns).starts_with(kUnfinishedPrefix) || CollectionOf(ns).starts_with(own))
+      continue;
+    // A mirror's copy of another set's unfinished result is the mirror's to rename or drop.
+    const auto is_mirrored = [&name = ns](const auto& item) {
+      const catalog::WriteBlock& block = item.second;
+      return block.incoming && block.scope.where.empty() && block.scope.Covers(name);
+    };
+    if (std::ranges::any_of(snapshot->catalog().write_blocks, is_mirrored)) continue;
+    member_.writer().Change(catalog::DropCollection{ns}, [](const auto&) {});
   }
 }
 

@@ -583,3 +583,21 @@ def test_a_restored_target_discards_its_copy(make_set, target, make_mirror, tmp_
     assert copy.count_documents({}) > 0
     underway("mirror", "abort", "--discard", "--from", source.uri, "--to", restored.uri)
     assert copy.count_documents({}) == 0
+
+
+def test_a_new_leader_of_the_target_keeps_the_copy_of_an_unfinished_out(make_set, make_mirror):
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    term = source.client.admin.command("replSetGetStatus")["term"]
+    name = (
+        f"tmp.underway_out.{term}.a"  # As a $out names it, which could not be held in its middle.
+    )
+    fill(source.client.shop[name], 10)
+    mirror = make_mirror(source, target, "--db", "shop").start().following()
+    [before] = target.client.shop.list_collections()
+    target.client.zoo.create_collection("tmp.underway_out.0.a")  # The last that a leader drops.
+    target.members[0].restart()
+    wait_until(lambda: not target.client.zoo.list_collection_names(), "the new leader's clean-up")
+    assert list(target.client.shop.list_collections()) == [before]
+    source.client.shop[name].rename("report")
+    mirror.finish()
+    assert_equal(mirror)
