@@ -22,6 +22,10 @@
 #include "web/monitoring.h"
 #include "wire/server.h"
 
+#ifdef __SANITIZE_THREAD__
+#include <sanitizer/common_interface_defs.h>
+#endif
+
 namespace underway::cli {
 namespace {
 
@@ -87,9 +91,19 @@ void Complete(ServeOptions& options) {
   options.service.cursors.idle = std::chrono::seconds(options.cursor_idle_seconds);
 }
 
+// The thread sanitizer loads the program's symbols at its first suppressed report, and blocks other
+// threads meanwhile. On a busy machine that outlasts an election timeout, so it is done first.
+void LoadSanitizerSymbols() {
+#ifdef __SANITIZE_THREAD__
+  char name[64];
+  __sanitizer_symbolize_pc(__builtin_return_address(0), "%f", name, sizeof(name));
+#endif
+}
+
 void Serve(ServeOptions options) {
   const Sentinel sentinel;
   const StopSignals stop(OnHangUp::kReloadCertificates);
+  LoadSanitizerSymbols();
   umask(S_IRWXG | S_IRWXO);
   CheckExposure(options, options.server.address);
   if (!options.http.empty()) CheckHttpExposure(options);
