@@ -27,7 +27,7 @@ each call of `HurryUpkeep`, and the processor time of each priority. Each varian
 The longer sprint looks better in the second row and not in the third, and the unchanged source spans both. So nothing was changed. The first and the last set ran out of their 150 s,
 in the last build and in the audit.
 
-The trace was clearer. These are the slowest members of the twelve unique builds with a longer sprint and the three on the calm, unchanged set. In all fifteen that was the leader.
+The trace shows where the time goes. These are the slowest members of the twelve unique builds with a longer sprint and the three on the calm, unchanged set. In all fifteen that was the leader.
 
 | | Builds | Seconds | Core-seconds of the job | Of flushes and urgent upkeep | Of compactions |
 |---|--:|---|---|---|---|
@@ -35,8 +35,8 @@ The trace was clearer. These are the slowest members of the twelve unique builds
 | It did | 9 | 7.4-23 | 2.4-4.9 | 1.7-8.1 | 2.0-10.3 |
 
 At 20 tables all upkeep is hurried for 10 s, whatever the sprint. On the leader at this rate that also happens with no job. Flushes and compactions then take most of the spare cores, and
-the job gets 0.2 to 0.4 of a core, which is about its floor. A slow build is also likelier to meet the mark, so the table alone does not show which is the cause. But in three of the nine, the mark was
-passed both before the build and in its first 1.1 s.
+the job gets 0.2 to 0.4 of a core, which is about its floor. A slow build is also likelier to meet the mark, so the table alone does not show which is the cause. In three of the nine, the mark was
+passed both before the build and in its first 1.1 s. In three others it was passed only after 8.9 s, and a full memtable had hurried upkeep from 3.5 s.
 
 Writes are slowed only at 40 tables. So **the next thing to try is a higher mark while a job runs**, such as 30. It would not reach the goal: the quickest unique build took 2.7 s.
 
