@@ -72,9 +72,11 @@ void AddUnfinished(bson::Builder& out, const store::CollectionView& collection,
   if (reading.seconds_left && local.note.empty()) out.Add("secondsLeft", *reading.seconds_left);
 }
 
-// The others have committed it, and this member's result is not yet durable.
+// The others have committed it, and this member's result is not yet durable. Work that a drop has
+// cut short has no result, though its task may still run.
 bool IsSettling(const catalog::Job& job, const LocalState& local) {
-  return job.state == catalog::JobState::kCommitted && local.working;
+  return job.state == catalog::JobState::kCommitted && local.working &&
+         local.reading.high.percent >= kCompletePercent;
 }
 
 std::string_view PhaseBeforeEnd(const catalog::Job& job, const LocalState& local) {

@@ -273,6 +273,16 @@ TEST_F(RunnerTest, TheProgressFileHoldsEveryPercentThatIsShown) {
   EXPECT_EQ(kept(), 100);
 }
 
+TEST_F(RunnerTest, ABuildThatADropCutShortIsNotShownAsNearlyComplete) {
+  Fill(2000);
+  const catalog::JobId job = StartBuild({note_}, /*rate=*/1);
+  AwaitScanned(job, 1);
+  Commit(job);
+  db_->applier().OnCatalogChange([](const auto&) {});  // Its task ends only a little later.
+  db_->Change(catalog::DropCollection{std::string(kNs)});
+  EXPECT_EQ(Text(job, "phase"), "done");
+}
+
 TEST_F(RunnerTest, AMemberWithoutRoomToMigrateSaysSoAndKeepsItsFormat) {
   padding_ = 1000;
   Fill(5000);
