@@ -120,6 +120,8 @@ class Runner {
     // A build may have committed in between.
     pause_->time = source_.set().is_underway ? source_.CommittedTime() : time;
     list_at_ = {};
+    // A leader lists an index only once its own copy is ready, which may be long after its event.
+    if (source_.set().is_underway) indexer_.Invalidate();
   }
 
   void CopyWriteResults() {
