@@ -9,11 +9,16 @@ import subprocess
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
+import bson
 import pymongo
 from bson.raw_bson import RawBSONDocument
 from compare import ROOT, installed_mongod
 from pinned_sets import Layout, System, running
+
+RAW = bson.CodecOptions(document_class=RawBSONDocument)
+EVENT_FIELD = b"\x02operationType\x00"  # Each event has it once.
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -29,21 +34,19 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def events_a_second(options: argparse.Namespace, uri: str) -> float:
-    with pymongo.MongoClient(uri, document_class=RawBSONDocument) as client:
+    with pymongo.MongoClient[dict[str, Any]](uri) as client:
         start = client.other.command("insert", "start", documents=[{}])["operationTime"]
         load = [options.underway, "bench", "--uri", uri, "--load-only", "--documents"]
         subprocess.run([*load, str(options.documents)], check=True, capture_output=True)
         began, events = time.monotonic(), 0
         pipeline = [{"$changeStream": {"startAtOperationTime": start}}]
         with client.start_session() as session:
-            reply = client.bench.command(
-                "aggregate", 1, pipeline=pipeline, cursor={}, session=session
-            )
-            cursor = reply["cursor"]
-            events += len(cursor["firstBatch"])
-            more = {"getMore": cursor["id"], "collection": "$cmd.aggregate"}
+            request = {"aggregate": "invoices", "pipeline": pipeline, "cursor": {"batchSize": 0}}
+            cursor = client.bench.command(request, session=session)["cursor"]["id"]
+            more = {"getMore": cursor, "collection": "invoices"}
             while events < options.documents:
-                events += len(client.bench.command(more, session=session)["cursor"]["nextBatch"])
+                reply = client.bench.command(more, session=session, codec_options=RAW)
+                events += bytes(reply.raw).count(EVENT_FIELD)
         return events / (time.monotonic() - began)
 
 
