@@ -25,7 +25,7 @@ STALLING = ("large packets", "hung disk", "full disk")
 LARGE_PACKET_BYTES = 1400
 WRITES_PER_ROUND = 30  # That the rest of the set must acknowledge while its minority is struck.
 UPGRADE_SHARE = 0.15  # Of the restarts of an older binary.
-DONOR = re.compile(r"copying the store of (\S+)")
+DONOR = re.compile(r"copying the store of (\S+) at position")
 
 
 class Network:
