@@ -180,7 +180,7 @@ Each run is a fresh set, and its first build comes 20 s after the load. Arrows l
 - Two of 0.4.1's periods had a read p99 of 40 ms or more while writes stayed near 15: one with no job, one in a unique build. The cause was not found.
 - The first run of 0.4.1 had one election during its first step, which includes the load. No fault was injected, and the host was busiest then.
 - 0.3.1 left 12,540 operations unsent after its build of 9.8 s, and 331 after one unique build.
-- `docs/build-latency.svg` shows the three plain builds of 0.4.1's second run, which had the least host wait.
+- `docs/build-latency.svg`, in that release, shows the three plain builds of 0.4.1's second run, which had the least host wait.
 
 The last step found the peak of the same sets, after those builds:
 
