@@ -53,4 +53,48 @@ The run before it, flat out with `--cache-mb 256`, made no pile. It found [KB100
 | A quarter, as it is | 29; 35 | 1.1 → 1.9 | 3.0 → 5.5 | 12 |
 | All of it | 17; 23 | 1.3 → 2.6 | 2.8 → 5.7 | 10 |
 
-That supports the guess that the least share sets a migration's time. It was left alone: p99 misses its goal either way, it was worse with the larger share, and builds obey the same rule.
+That seemed to support the guess that the least share sets a migration's time. It was left alone: p99 misses its goal either way, it was worse with the larger share, and builds obey the same rule.
+
+Later, at `7f83286`, one pair ran in turn. Release 0.5.2 took 55 and 86 s, and the new code 17 and 25 s with the usual share. So that share alone spans 17 to 29 s, and **the trial above proves nothing.**
+
+## Builds under cold writes
+
+The first runs gave write p99 of 37, 307 and 2,420 ms, with 12 million invoices and 60,000 writes a second on 8 cores. Reads stayed under 4 ms. The generator gives writes half of its 512 sessions, so it
+cannot keep that rate once a write takes 4.3 ms. `tools/cold.py` now gives such steps more. With 3,158 sessions and 20 million invoices, the same builds held the rate, and no write waited for a session at p99.
+
+| | Plain | Unique | No column |
+|---|--:|--:|--:|
+| Seconds, with 12 million and too few sessions | 2.2 | 5.0 | 22 |
+| Seconds, with 20 million | 5.0 | 10.2 | 52 |
+| Write p50; p99, ms | 4.3; 10 | 4.9; 12 | 4.8; 16 |
+| Largest side buffer, thousands of records | 379 | 632 | 1,467 |
+| Read; written by the whole member, GB | 2.0; 0.8 | 4.6; 2.0 | 38.6; 8.6 |
+
+Requests and upkeep use about 6 of the 8 cores, and the member 7 in all. That is the likely reason for the misses in time and p99, but no run with more cores has confirmed it.
+
+## Three minutes at 80,000 writes a second
+
+One member of 6 cores held 20 million invoices, with `--cache-mb 1000`. It was offered 84,200 operations a second, of which 95% were writes.
+
+| Half minute | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|
+| Thousands of operations a second | 84 | 84 | 84 | 84 | 79 | 81 |
+| Write p99 of the worst second, ms | 56 | 195 | 137 | 356 | 2,081 | 3,506 |
+
+Every 20 s, the compactions that were due came to 0, 0, 2.0, 0, 2.1, 3.0, 2.3, 3.0, 4.2 and 6.2 GB. An operation cost 68 µs, so 6 cores allow 88,000 at most, and compaction had only 0.3 of a core. **The goal is missed.**
+
+## Estimates for 2 TB
+
+These replace [the earlier ones](ten-times-the-data.md#estimates-for-2-tb) for the same items. Nothing here has been run at that size, which is 60 times the documents and 100 times the bytes of the runs above.
+The leader takes 60,000 writes and 60,000 reads a second.
+
+| | Estimate | From |
+|---|---|---|
+| Cores | 11 or 12 busy | Writes take 4.1 at 68 µs, and more when they are not flat out. Reads take 2.9 at 49 µs, and replication about 1. The model's 470 MB/s of flushes and compactions take 2.5 more, at about 150 MB/s a core |
+| Disk reads | 90,000 a second | 0.92 for a read, and 0.54 for a write. Writes that are spread evenly need more |
+| Bytes read | 1.3 GB/s | Reads take 8.9 KB each and writes 5.8, and compactions read about 400 MB/s |
+| Bytes written | 600 MB/s | The model's 7.8 KB for each write, and 1.4 KB of log |
+| Disk size | 3 TB, or 5.5 | The store is 2 TB with its old versions. A migration in place needs a quarter more, and one that serves 1.5 times more. The rest is for the log |
+| Builds | 5 and 10 minutes | 60 times the 5.0 and 10.2 s above, on about one spare core |
+| A build without a column | 1.5 hours | 100 times 52 s |
+| A migration | 5 to 8 hours, or 11 to 22 | 3 GB in memory took 17 to 29 s at 20,000 writes a second, and 41 to 80 s at 60,000. That is multiplied by 667, and by 1.5 for [the third write](../design/migration-room.md#the-third-write-at-2-tb). It moves about 11 TB, so the disk needs 600 MB/s to spare for the shortest of these |
