@@ -8,3 +8,91 @@
 
 The smallest cluster for the first is six members, a source and a client. For the second it is five members and a client.
 The rehearsal of the day and the fleet of 40 sets run as processes on one machine.
+
+## The method
+
+[`tools/scale`](../../tools/scale/README.md#a-users-day) has the commands. All machines were AMD EPYC virtual machines, whose speed varies by up to 2x, with a round trip of about 2 ms between any two.
+Each member had 4 cores and `--cache-mb 1400`. A file in memory took all but 4.5 GiB of its machine's memory. The 50 million documents of 200 bytes make 10 GB, and a store of 9 GB with their indexes.
+The members were in three zones, as [the manual](../../docs/zones.md#three-zones) advises, with no added delay. They ran without TLS or logins.
+
+All documents came from a MongoDB 7.0.34 of one member, which served 3,000 operations a second until the mirror finished. The set then served 12,000, a sixth of them writes.
+One member at a time was killed for 1 to 10 s, from the mirror's start until the lost zone was back. The mirror and the archiver were each killed once.
+The leader's zone was cut off for two minutes, and its programs were killed. Its members returned without their crash marks, but their disks lost no unsynced writes.
+Kills went on meanwhile, so each one left no majority.
+
+| What | How it was checked |
+|---|---|
+| Answers | `underway bench` checked each against its ledger, and at the end compared every firm's totals and validated every index on each member |
+| The mirror | Besides `mirror finish`, sums over the ids, revisions and due dates of both copies had to agree |
+| The stream | Tokens had to rise, and each event had to follow from the last one of its document. The copy's sums plus all events had to give the set's final sums |
+| A restore | Its sums had to equal those of the stream's events before its time. It had to hold each transaction acknowledged before that time, none begun later, and no half |
+| The members | `underway index verify` compared them at one position |
+
+To test the checker, a rehearsal restored 50 ms late, restored 50 ms early, and dropped one event. It reported all three.
+The restored members were checked for their documents only, and stopped before their own builds and migration had ended.
+
+## Days before the final source
+
+Three days were run, but **their raw records were lost** before they were committed, and so was the table that compared them. Only these figures survive, from one day on `b56417d9`.
+We claim nothing for the other two days.
+
+| Step | Result |
+|---|---|
+| Mirror 50 million documents | 214 s |
+| An index; a unique index | 21 s; 13 s |
+| Replace a member | 77 s |
+| Migrate | 289 s |
+| Through all that and a lost zone | 8.6 million answers, 1.5 million events and two restores were right |
+
+These notes were written while the records still existed. So were the next two sections, whose raw records were lost too.
+
+- **In the first run the stream once fell 120 s behind**, and lost nothing. That run did not record when, so the cause is inferred. The client's `serverSelectionTimeoutMS` was 120,000.
+  If a stream's member is killed or removed while the application handles a batch, PyMongo 4.18 waits that whole time for the same member before it resumes elsewhere. Both cases repeat on one machine.
+  Our first guess was the lost zone, but 16 streams resumed within 10 to 30 s of a second partition. [Applications](../../docs/applications.md) now has the advice.
+- **The first run's `index verify` failed through our mistake.** That second partition began during its last collection, of one document. The invoices had passed on all five.
+- **The migration ran a minority at a time**, since the disks had no room for more. So it took three turns of about two minutes.
+
+## Ninety minutes on capped disks
+
+Five members of 2 cores, with the same memory and cache and 16 MiB of log retention, migrated 50 million documents to format 2. Flat out from a cold cache, the set served 17,000 operations a second after three minutes
+at a cap of 10 MiB/s. It was then offered 8,000 throughout. The job began on `b56417d9`, and the members restarted on `7f832864` between minutes 61 and 77.
+
+| One run | |
+|---|---|
+| Cap, each way | 10 MiB/s for 71 minutes, and then 25 to end on time |
+| Complete on a majority; on every member | 86 min; 90 min |
+| Kills; of the leader | 20; 10 |
+| A member down past retention for; its one copy took | 14 min; 24 min |
+| Oldest checkpoint as the job advanced; at a kill; of any working member | 9.7 s; 5.0 s; **11.8 s** |
+| Longest time from a restart until `percent` rose again | 7.7 s |
+| Read and write p99 of the median ten seconds, at the lower cap | 16 and 42 ms |
+| Longest pause in writes; furthest behind schedule | **5.7 s**; 20 s |
+| The same, without the 40 s in which we copied the new binary onto the capped disks | 0.35 s; 4.3 s |
+| Peak memory of a member | 1,401 MiB |
+| Answers checked; wrong; failed | 46,319,440; 0; 0 |
+| Totals match, and every index validates | All five |
+
+No job started over, and no member logged an error. There was no partition or power cut. Two members had a checkpoint over 10 s old, and the oldest of each fell in the copy of the binary.
+
+**At 10 MiB/s the merge crawled.** Two members gained 1.5 points of `percent` in 14 minutes, and `secondsLeft` rose to over three hours. Their disks wrote at the cap, mostly for the log and for compactions,
+and the side buffer grew to 12 million records. We do not know whether it would have ended at that cap. At 25 MiB/s the first of them was done in 12 minutes.
+
+**A migration's `percent` does not follow the phases of a build.** Its scan ran to about 73, and its merge from there to about 80. The comparison began near 90.
+
+## Forty sets on one machine
+
+Two hundred members ran as processes on 8 cores, with their files in memory, on `b56417d9`. Each set had 10,000 documents and served 50 operations a second. Each command was interrupted when a quarter of the sets were done, and run again.
+
+| | Faults about 35 s apart in each set, `--parallel 8` | About 14 s apart, `--parallel 4` |
+|---|---|---|
+| `fleet index create`, both attempts | 0.6 + 5.2 s | 1.5 + 8.2 s |
+| `fleet migrate`, both attempts | 2.3 + 6.3 s | 5.7 + 12.8 s |
+| Then until every member, asked directly, has both | 6.8 s | 9.4 s |
+| Pauses; kills; of those, with an emptied disk | 19; 31; 5 | 75; 105; 27 |
+| Answers checked; wrong; failed | 116,356; 0; 0 | 154,240; 0; 0 |
+| Longest pause in writes | 1.5 s | 1.0 s |
+| Members whose totals match and whose indexes validate | 200 | 200 |
+
+The jobs are so short that only one kill in each run met a member in one. The median member took 52 MiB, and `fleet status` took 0.1 s.
+
+A first try on two shared cores overloaded them. Both commands ended, in 32 and 81 s, but the driver's check of every member ran out of time, and the run was ended before its audit.
