@@ -16,6 +16,9 @@ A thread-local current collation would have touched fewer lines. It was not buil
 **Documents stay keyed by the bytes of `_id`.** A collection with a default collation is created with a committed unique index named `_id_`. The usual claims keep it unique, the planner uses it like any other, and a member rebuilds it like any other. It costs one entry for each document.
 The other option, keying the documents by the collated `_id`, saves that entry. It was not built, since a new ICU would then have to rewrite the documents before the log could be replayed, and would lose one of two that had become equal.
 
+**A write by a collated `_id` needs no plan** (KB1041). A plan gave each statement a log entry of its own: 11,006 entries for the 11,002 statements of `test_writes_by_a_collated_id_share_log_entries`. The draft now tries the `_id` as it is spelt, and then asks who holds its key in `_id_`,
+as a check of uniqueness does. A rival that adds another spelling claims that key, so the usual comparison of positions finds the conflict. A statement with some other collation than the collection's can match several documents, and still gets a plan.
+
 **The version of the keys is local.** It is in each member's layout, and not in the replicated catalog, since members run different binaries during an upgrade. A store that is opened or installed drops the indexes whose version differs. All else existed: a member builds a committed index
 that it lacks, does not use it meanwhile, and gives up leading if it is unique. The test patches the version in a copy of the binary. No test has two real ICUs.
 

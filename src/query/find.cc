@@ -87,4 +87,13 @@ std::optional<std::string> IdKeyOf(const filter::Filter& filter) {
   return std::nullopt;
 }
 
+bson::Value CollatedIdOf(const filter::Filter& filter) {
+  if (filter.has_text()) return {};
+  for (const filter::Node& node : filter.root().conjuncts()) {
+    if (node.op == filter::Op::kEq && node.path == "_id" && node.collator != nullptr)
+      return node.operand;
+  }
+  return {};
+}
+
 }  // namespace underway::query

@@ -99,5 +99,7 @@ int64_t IndexUses(uint64_t id, int64_t since_ms);
 // The key of the only _id that the filter can match, if it has an equality on _id. The rest of
 // the filter still applies.
 std::optional<std::string> IdKeyOf(const filter::Filter& filter);
+// The operand of an equality on _id that a collation affects, or else a missing value.
+bson::Value CollatedIdOf(const filter::Filter& filter);
 
 }  // namespace underway::query

@@ -34,7 +34,9 @@ Action::Action(Verb verb, const Statement& statement, const expr::Variables& var
     }
   }
   // A hint or a sort goes through the planner, which checks it.
-  if (statement.hint.missing() && statement.sort.empty()) id_key_ = query::IdKeyOf(filter_);
+  if (!statement.hint.missing() || !statement.sort.empty()) return;
+  id_key_ = query::IdKeyOf(filter_);
+  if (!id_key_) collated_id_ = query::CollatedIdOf(filter_);
 }
 
 std::optional<Proposal> Action::Evaluate(bson::View old, const Rules& rules) const {

@@ -29,6 +29,8 @@ class Action {
   // The only _id that the statement can match, if it needs no plan.
   const std::optional<std::string>& id_key() const { return id_key_; }
   bool NeedsPlan() const { return verb_ != Verb::kInsert && !id_key_; }
+  // The _id that it names under its collation, if any. Draft::FindId can then stand in for a plan.
+  bson::Value collated_id() const { return collated_id_; }
   // Whether it adds a document when none matches. An insert matches none.
   bool Creates() const { return verb_ == Verb::kInsert || statement_.upsert; }
 
@@ -55,6 +57,7 @@ class Action {
   filter::Filter filter_;
   std::optional<update::Update> update_;
   std::optional<std::string> id_key_;
+  bson::Value collated_id_;
 };
 
 // Makes `variables` those of one statement. `inherited` is the collection's default collation.

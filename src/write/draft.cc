@@ -8,6 +8,7 @@
 #include "base/set_version.h"
 #include "bson/builder.h"
 #include "bson/key.h"
+#include "collation/collator.h"
 #include "store/unique_keys.h"
 #include "write/piece_writer.h"
 
@@ -134,6 +135,19 @@ std::optional<std::string> Draft::GetSession(std::string_view key) {
   return latest.value.empty() ? std::nullopt : std::optional<std::string>(latest.value);
 }
 
+bool Draft::FindsIdsBy(const collation::Collator* collator) const {
+  const Rule* rule = collection_ != nullptr ? basis_.rules->IdRule() : nullptr;
+  return rule != nullptr && rule->generator.collator() == collator &&
+         collection_->CompleteIndex(rule->index->id) != nullptr;
+}
+
+// A rival that adds an equal _id claims its key, and so conflicts with what Holder reads.
+std::optional<std::string> Draft::FindId(bson::Value id) {
+  if (std::string as_spelt = bson::Key(id); Get(as_spelt)) return as_spelt;
+  const Rule* rule = basis_.rules->IdRule();
+  return Holder({rule, collation::Key(id, rule->generator.collator())}, "", {});
+}
+
 void Draft::Stage(std::span<Edit> edits) {
   for (const Edit& edit : edits) {
     if (edit.adds_long_key) sequencer_.long_keys().AwaitRoom(*basis_.snapshot);
@@ -157,7 +171,8 @@ void Draft::CheckUnique(std::span<const Edit> edits) {
   absl::flat_hash_set<std::pair<const Rule*, std::string_view>> claimed;
   for (const Edit& edit : edits) {
     for (const Claim& claim : edit.claims) {
-      if (claimed.emplace(claim.rule, claim.key).second && !Taken(claim, edit, incoming)) continue;
+      if (claimed.emplace(claim.rule, claim.key).second && !Holder(claim, edit.id_key, incoming))
+        continue;
       const catalog::IndexSpec& spec = claim.rule->index->spec;
       FailDuplicate(basis_.ns, spec.name, spec.key,
                     claim.rule->generator.KeyValues(edit.document, claim.key));
@@ -167,20 +182,23 @@ void Draft::CheckUnique(std::span<const Edit> edits) {
 
 // Whoever has the key now either had it in the snapshot or was the last to claim it since. Each
 // such document is looked at afresh, so giving a key up needs no record.
-bool Draft::Taken(const Claim& claim, const Edit& edit, const Incoming& incoming) {
+std::optional<std::string> Draft::Holder(const Claim& claim, std::string_view claimant,
+                                         const Incoming& incoming) {
   const store::IndexView* index = collection_->CompleteIndex(claim.rule->index->id);
   if (index == nullptr) throw Wait{0, "this leader is still building a unique index"};
   const auto holds = [&](std::string_view id_key) {
-    if (id_key == edit.id_key) return false;
+    if (id_key == claimant) return false;
     const auto changing = incoming.find(id_key);
     const auto document = changing != incoming.end() ? changing->second : Get(id_key);
     return document && claim.rule->Holds(*document, claim.key);
   };
 
   std::string slot = ClaimSlot(claim.rule->index->id, claim.key);
-  if (const auto own = claims_.find(slot); own != claims_.end() && holds(own->second)) return true;
-  if (const Latest last = Lookup(std::move(slot)); last.batch && holds(last.value)) return true;
-  if (!store::MayHoldKey(collection_->snapshot(), *index, claim.key)) return false;
+  if (const auto own = claims_.find(slot); own != claims_.end() && holds(own->second))
+    return own->second;
+  if (const Latest last = Lookup(std::move(slot)); last.batch && holds(last.value))
+    return std::string(last.value);
+  if (!store::MayHoldKey(collection_->snapshot(), *index, claim.key)) return std::nullopt;
   store::Record holder;
   for (auto cursor = collection_->ScanIndex(*index, store::KeyRange::Within(claim.key));
        cursor.Valid(); cursor.Next()) {
@@ -188,9 +206,9 @@ bool Draft::Taken(const Claim& claim, const Edit& edit, const Incoming& incoming
       Fail(Code::kDataCorruptionDetected, "index {} names a missing document",
            claim.rule->index->spec.name);
     }
-    if (holds(bson::Key(holder.document().front().value))) return true;
+    if (std::string key = bson::Key(holder.document().front().value); holds(key)) return key;
   }
-  return false;
+  return std::nullopt;
 }
 
 void Draft::Merge(Edit&& edit) {

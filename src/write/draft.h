@@ -44,6 +44,10 @@ class Draft {
   // Valid until the next call of any draft on its basis.
   std::optional<bson::View> Get(std::string_view id_key);
   std::optional<std::string> GetSession(std::string_view key);
+  // Whether a complete index keeps the _ids unique under this collation.
+  bool FindsIdsBy(const collation::Collator* collator) const;
+  // If so, this gives the key of the stored _id that equals `id` under it.
+  std::optional<std::string> FindId(bson::Value id);
 
   // Adds all the edits, which are to different documents, or throws kDuplicateKey and adds none.
   // Throws Wait if this member lacks a unique index that they touch, or has no room for a long key.
@@ -85,7 +89,8 @@ class Draft {
 
   Latest Lookup(std::string slot);
   void CheckUnique(std::span<const Edit> edits);
-  bool Taken(const Claim& claim, const Edit& edit, const Incoming& incoming);
+  std::optional<std::string> Holder(const Claim& claim, std::string_view claimant,
+                                    const Incoming& incoming);
   Edit* FindEdit(std::string_view id_key);
   void Merge(Edit&& edit);
   bool LogsDetails() const { return basis_.set_version >= kSetVersion7; }

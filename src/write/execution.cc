@@ -321,6 +321,18 @@ bool Execution::List(Draft& draft, const Statement& statement, const StatementRe
   return true;
 }
 
+// Nothing if it needs one.
+std::optional<StatementResult> Execution::RunWithoutPlan(Draft& draft, const Action& action) const {
+  const bool collated = !action.collated_id().missing() && draft.FindsIdsBy(action.collator());
+  if (action.NeedsPlan() && !collated) return std::nullopt;
+  if (was_outrun_) draft.Follow();
+  const auto found = collated ? draft.FindId(action.collated_id()) : std::nullopt;
+  if (const auto& id_key = collated ? found : action.id_key()) {
+    if (auto result = RunOn(draft, action, *id_key)) return result;
+  }
+  return RunUnmatched(draft, action);
+}
+
 // Runs of statements that name their _id share an entry. One that needs a plan has its own.
 // Returns whether it has left its work in the `offered` draft.
 bool Execution::Step(Draft* offered) {
@@ -347,10 +359,7 @@ bool Execution::Step(Draft* offered) {
       action->CheckBlocks(rules.get(), draft.basis().snapshot->catalog(), request_.ns);
       if (action->statement().multi) AwaitTurn(draft, action->statement());
       if (action->Creates() && !draft.basis().rules) throw MissingCollection{};
-      if (action->NeedsPlan()) return;
-      if (was_outrun_) draft.Follow();
-      if (action->id_key()) result = RunOn(draft, *action, *action->id_key());
-      if (!result) result = RunUnmatched(draft, *action);
+      result = RunWithoutPlan(draft, *action);
     };
     std::optional<Error> error = services_.RefusalOf(request_.verb);
     if (!error) error = StatementErrorOf(evaluate);

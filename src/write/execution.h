@@ -59,6 +59,7 @@ class Execution final : public Resumable {
   void StepWithPermit();
   bool Advance(Draft* offered);
   bool Step(Draft* offered);
+  std::optional<StatementResult> RunWithoutPlan(Draft& draft, const Action& action) const;
   uint64_t TurnDigest(const Statement& statement) const;
   void TakeTurn();
   void AwaitTurn(const Draft& draft, const Statement& statement);

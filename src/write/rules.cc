@@ -69,6 +69,12 @@ Rules::Rules(const catalog::Catalog& catalog, std::shared_ptr<const catalog::Col
       });
 }
 
+const Rule* Rules::IdRule() const {
+  const auto is_id = [](const Rule& rule) { return rule.index->spec.name == "_id_"; };
+  const auto found = std::ranges::find_if(rules_, is_id);
+  return found != rules_.end() ? &*found : nullptr;
+}
+
 std::optional<bson::Document> Rules::KeyFields(bson::View document) const {
   if (keyed_.names.empty() || keyed_.whole_document) return std::nullopt;
   char fields[kMaxKeyFieldsBytes + 1];

@@ -59,6 +59,8 @@ class Rules {
   }
 
   const catalog::Collection& collection() const { return *collection_; }
+  // Of the unique index on _id that a collection with a default collation has, or else null.
+  const Rule* IdRule() const;
   const Validator& validator() const { return validator_; }
   const Blocks& blocks() const { return blocks_; }
 

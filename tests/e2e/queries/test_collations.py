@@ -7,6 +7,7 @@ import pytest
 from compare_collations import differences
 from harness import wait_until
 from mongodb import MongoSet
+from pymongo import DeleteOne, ReplaceOne, UpdateOne
 from pymongo.errors import DuplicateKeyError
 from refusals import refused
 from statement_tools import AS_JOB, SMALL_ATOMIC
@@ -97,6 +98,40 @@ def test_a_default_collation_decides_which_ids_are_equal(db, options):
     with refused(11000):
         c.insert_one({"_id": "b"})
     assert db.command("validate", "c")["valid"]
+
+
+@pytest.mark.parametrize("options", [{}, {"storageFormat": 2, "clusterBy": "k"}])
+def test_writes_by_a_collated_id_share_log_entries(make_set, options):
+    client, count = make_set(1).client, 1000
+    c = client.db.create_collection("c", collation=CASELESS, **options)
+    names = [f"Name {n}" for n in range(count)]
+    spellings = [spelt for name in names for spelt in (name, name.upper(), name)]
+    add = [UpdateOne({"_id": spelt}, {"$inc": {"k": 1}}, upsert=True) for spelt in spellings]
+    assert [c.bulk_write(add).upserted_count for _ in range(2)] == [count, 0]
+    replace = [ReplaceOne({"_id": name.lower(), "k": 6}, {"k": 0}) for name in names * 2]
+    assert c.bulk_write(replace).matched_count == count
+    assert {each["_id"]: each["k"] for each in c.find()} == dict.fromkeys(names, 0)
+    assert c.delete_one({"_id": "name 0"}, collation={"locale": "en"}).deleted_count == 0
+    assert c.delete_one({"_id": "näme 0"}, collation=CASELESS | {"strength": 1}).deleted_count == 1
+    delete = [DeleteOne({"_id": spelt.swapcase()}) for spelt in spellings]
+    assert c.bulk_write(delete).deleted_count == count - 1
+    assert client.admin.command("replSetGetStatus")["applied"] < count / 2
+
+
+def test_rival_spellings_of_an_id_meet_in_one_document(db):
+    c = db.create_collection("c", collation=CASELESS)
+
+    def add_and_take(name):
+        add = [UpdateOne({"_id": f"{name}{n}"}, {"$inc": {"n": 1}}, upsert=True) for n in range(3)]
+        taken = 0
+        for turn in range(150):
+            c.bulk_write(add[: 1 + turn % 3])
+            taken += (c.find_one_and_delete({"_id": f"{name}{turn % 2}"}) or {"n": 0})["n"]
+        return taken
+
+    with ThreadPoolExecutor(4) as pool:
+        taken = sum(pool.map(add_and_take, ("cy", "Cy", "cY", "CY")))
+    assert taken + sum(each["n"] for each in c.find()) == 4 * 150 * 2
 
 
 def test_create_refuses_another_collation_than_the_collection_has(db):
