@@ -263,8 +263,20 @@ const catalog::Index* FirstOwed(Call& call, const store::CollectionView& collect
   return nullptr;
 }
 
+// Ready here or not. So unlike the usual list, it changes only with an event of a change stream.
+void ListCommittedIndexes(Call& call, const std::string& ns) {
+  const catalog::Collection& collection = call.Collection(ns).definition();
+  std::vector<bson::Document> definitions{index::DescribeIdIndex(collection)};
+  for (const catalog::Index& index : collection.indexes) {
+    if (index.state == catalog::IndexState::kCommitted && index.spec.name != "_id_")
+      definitions.push_back(Describe(index));
+  }
+  ReplyWithList(call, ns, std::move(definitions));
+}
+
 void ListIndexes(Call& call) {
   const std::string ns = call.request().Namespace();
+  if (call.arguments().Flag("committed")) return ListCommittedIndexes(call, ns);
   if (const catalog::Index* lacking =
           NeedsCommittedIndexes(call) ? FirstOwed(call, call.Collection(ns)) : nullptr) {
     if (Clock::now() > call.started() + kListingPatience) {
@@ -395,7 +407,7 @@ std::vector<Command> IndexCommands() {
        Need::kWrite,
        {"indexes", "commitQuorum", "docsPerSecond", "wait", "replace", "asIs",
         "ignoreUnknownIndexOptions"}},
-      {"listIndexes", ListIndexes, Kind::kInspect, Need::kRead, {"cursor"}},
+      {"listIndexes", ListIndexes, Kind::kInspect, Need::kRead, {"cursor", "committed"}},
       {"dropIndexes", DropIndexes, Kind::kChange, Need::kWrite, {"index"}},
       {"setIndexCommitQuorum",
        SetIndexCommitQuorum,

@@ -23,6 +23,7 @@ void Indexer::Poll() {
   if (running() && outcome_.wait_for(Clock::duration()) == std::future_status::ready) Collect();
   if (running() || Clock::now() < resume_at_) return;
   jobs_.clear();
+  overtaken_ = false;
   for (auto& [uuid, collection] : copier_.collections()) {
     if (collection.indexes != IndexState::kStale || !collection.pair.uncopied.empty()) continue;
     collection.indexes = IndexState::kMatching;
@@ -42,9 +43,8 @@ void Indexer::Poll() {
 // A failure does not count if a collection has changed meanwhile.
 void Indexer::Collect() {
   const std::optional<Error> error = outcome_.get();
-  bool overtaken = false;
   for (auto& [uuid, collection] : copier_.collections()) {
-    overtaken |= collection.indexes == IndexState::kStale && collection.pair.uncopied.empty();
+    overtaken_ |= collection.indexes == IndexState::kStale && collection.pair.uncopied.empty();
     if (collection.indexes != IndexState::kMatching) continue;
     collection.indexes = error ? IndexState::kStale : IndexState::kMatched;
     if (error) continue;
@@ -52,7 +52,7 @@ void Indexer::Collect() {
     collection.pair.held_expiry = jobs_.at(uuid).held_expiry;
   }
   if (!error) failures_ = 0;
-  if (!error || overtaken || client::MayRetry(*error)) return;
+  if (!error || overtaken_ || client::MayRetry(*error)) return;
   if (++failures_ == kMostFailures) throw Halt("{}", error->what());
   resume_at_ = Clock::now() + kFirstPause * (1 << (failures_ - 1));
 }
@@ -71,9 +71,16 @@ std::optional<Error> Indexer::Run(const std::stop_token& stop) {
   return std::nullopt;
 }
 
-void Indexer::Invalidate(std::optional<bool> enforce) {
-  enforce_ = enforce.value_or(enforce_);
+void Indexer::Invalidate(bool enforce) {
+  enforce_ = enforce;
   for (auto& [uuid, collection] : copier_.collections()) collection.indexes = IndexState::kStale;
+}
+
+void Indexer::NoteMove(const std::string& ns) {
+  overtaken_ = true;
+  for (auto& [uuid, collection] : copier_.collections()) {
+    if (collection.pair.ns == ns) collection.indexes = IndexState::kStale;
+  }
 }
 
 bool Indexer::settled() const {

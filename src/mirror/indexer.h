@@ -19,7 +19,10 @@ class Indexer {
   // that has lasted.
   void Poll();
   // Everything is to be looked at again, with unique indexes on or not.
-  void Invalidate(std::optional<bool> enforce = std::nullopt);
+  void Invalidate(bool enforce);
+  // The target's collection is about to lose this name. Work goes by names, so that under way may
+  // give it another collection's indexes.
+  void NoteMove(const std::string& ns);
 
   bool running() const { return outcome_.valid(); }
   bool settled() const;
@@ -39,7 +42,8 @@ class Indexer {
   const Control control_;
   Copier& copier_;
   bool enforce_ = false;
-  int failures_ = 0;  // In a row.
+  bool overtaken_ = false;  // Whether a collection has changed since the work began.
+  int failures_ = 0;        // In a row.
   Deadline resume_at_;
   std::map<std::string, Job> jobs_;  // By UUID. The thread has them while it runs.
   std::future<std::optional<Error>> outcome_;

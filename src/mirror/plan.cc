@@ -83,7 +83,8 @@ void CheckSharedIndexes(Link& source, Link& target, const Listing& originals, Pl
       plan.obstacles.push_back({fmt::format("the sets differ in the default collation of {}", name),
                                 "Make it the same in both first."});
     }
-    const IndexSteps steps = PlanIndexes(ListIndexes(source, ns), ListIndexes(target, ns),
+    const IndexSteps steps = PlanIndexes(ListIndexes(source, ns, Finished::kInTheSet),
+                                         ListIndexes(target, ns, Finished::kOnTheLeader),
                                          {.only_add = true, .shared = true});
     for (const std::string& index : steps.unequal) {
       plan.obstacles.push_back({DescribeUnequal(ns, index), "Make it the same in both first."});

@@ -120,8 +120,6 @@ class Runner {
     // A build may have committed in between.
     pause_->time = source_.set().is_underway ? source_.CommittedTime() : time;
     list_at_ = {};
-    // A leader lists an index only once its own copy is ready, which may be long after its event.
-    if (source_.set().is_underway) indexer_.Invalidate();
   }
 
   void CopyWriteResults() {
@@ -162,9 +160,8 @@ class Runner {
   void MatchSchema() {
     const Clock::time_point began = Clock::now();
     const std::vector<Pair> before = copier_.Pairs();
-    // The indexer goes by names, which may now be other collections'.
-    const auto on_move = [this] {
-      if (indexer_.running()) indexer_.Invalidate();
+    const auto on_move = [this](const std::string& ns) {
+      indexer_.NoteMove(ns);
       may_have_strays_ |= indexer_.running();
     };
     copier_.SetPairs(MatchCollections(source_, target_, own_.scope, before, on_move));

@@ -22,7 +22,7 @@ std::string DatabaseOf(const std::string& ns) { return Namespace::Parse(ns).data
 // Keeps `copies_` equal to the target's listing as it goes.
 class Matcher {
  public:
-  Matcher(Link& source, Link& target, const Scope& scope, const std::function<void()>& on_move)
+  Matcher(Link& source, Link& target, const Scope& scope, const OnMove& on_move)
       : target_(target),
         on_move_(on_move),
         scope_(scope),
@@ -139,19 +139,19 @@ class Matcher {
   }
 
   void Drop(const std::string& ns) {
-    on_move_();
+    on_move_(ns);
     target_.Drop(Namespace::Parse(ns));
     copies_.erase(ns);
   }
 
   void Rename(const std::string& from, const std::string& to) {
-    on_move_();
+    on_move_(from);
     target_.Change("admin", Command("renameCollection", from).Add("to", to));
     copies_[to] = std::move(copies_.extract(from).mapped());
   }
 
   Link& target_;
-  const std::function<void()>& on_move_;
+  const OnMove& on_move_;
   const Scope& scope_;
   const Listing originals_;
   Listing copies_;
@@ -189,9 +189,13 @@ Listing List(Link& link, const Scope& scope) {
   return listing;
 }
 
-Indexes ListIndexes(Link& link, const Namespace& ns) {
+Indexes ListIndexes(Link& link, const Namespace& ns, Finished finished) {
   bson::Builder list = Command("listIndexes", ns.collection);
-  if (!link.set().is_underway) list.Add("includeBuildUUIDs", true);
+  if (!link.set().is_underway) {
+    list.Add("includeBuildUUIDs", true);
+  } else if (finished == Finished::kInTheSet) {
+    list.Add("committed", true).Open("readConcern").Add("level", "linearizable").Close();
+  }
   Indexes indexes;
   link.ForEach(ns.database, list.Finish(), [&](bson::View index) {
     if (index["buildUUID"].missing() && ToString(Field(index, "name")) != "_id_") {
@@ -216,8 +220,7 @@ void CheckKind(const std::string& ns, const Listed& original) {
 }
 
 std::vector<Pair> MatchCollections(Link& source, Link& target, const Scope& scope,
-                                   const std::vector<Pair>& known,
-                                   const std::function<void()>& on_move) {
+                                   const std::vector<Pair>& known, const OnMove& on_move) {
   return Matcher(source, target, scope, on_move).Run(known);
 }
 
@@ -228,9 +231,10 @@ std::string DescribeUnequal(const Namespace& ns, std::string_view index) {
 
 Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const IndexRules& rules) {
   constexpr int kMostRounds = 4;  // Create, prepare, make unique, and find nothing left.
-  const Indexes originals = ListIndexes(source, ns);
+  const Indexes originals = ListIndexes(source, ns, Finished::kInTheSet);
   for (int round = 0; round < kMostRounds; ++round) {
-    const IndexSteps steps = PlanIndexes(originals, ListIndexes(target, ns), rules);
+    const IndexSteps steps =
+        PlanIndexes(originals, ListIndexes(target, ns, Finished::kOnTheLeader), rules);
     if (!steps.unequal.empty()) {
       Fail(Code::kIndexNotFound, "{}: make it the same in both",
            DescribeUnequal(ns, *steps.unequal.begin()));

@@ -22,20 +22,24 @@ using Listing = std::map<std::string, Listed>;  // By namespace.
 
 // Without the collections in which MongoDB keeps views, profiles and time series.
 Listing List(Link& link, const Scope& scope);
-// The finished ones, but for that of `_id`.
-Indexes ListIndexes(Link& link, const Namespace& ns);
+
+// An Underway leader may finish its own copy of an index long after the set has committed it, and
+// only the commit has an event.
+enum class Finished { kInTheSet, kOnTheLeader };
+// Without that of `_id`.
+Indexes ListIndexes(Link& link, const Namespace& ns, Finished finished);
 
 void Create(Link& target, const Namespace& ns, bson::View options);
 // Throws Halt for a kind of collection whose documents cannot be read or written by `_id`.
 void CheckKind(const std::string& ns, const Listed& original);
 
+using OnMove = std::function<void(const std::string& ns)>;
 // Drops, renames, creates and alters. Returns the pairs that there are now, with only their names,
 // UUIDs and `shared` set. A new one must be saved before it gets a document. With `where` it only
 // creates, and throws Halt if one of `known` was dropped or renamed. It calls `on_move` before it
 // takes a name from a collection.
 std::vector<Pair> MatchCollections(Link& source, Link& target, const Scope& scope,
-                                   const std::vector<Pair>& known,
-                                   const std::function<void()>& on_move);
+                                   const std::vector<Pair>& known, const OnMove& on_move);
 
 // Waits until the indexes are built. Returns IndexSteps::held_expiry.
 Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const IndexRules& rules);

@@ -95,7 +95,8 @@ void TryDefinitions(Link& source, Link& target, const Listing& originals,
     }
     if (original.uuid.empty()) continue;
     Indexes indexes;
-    RefusalOf([&] { indexes = ListIndexes(source, Namespace::Parse(ns)); });  // It may have gone.
+    // It may have gone.
+    RefusalOf([&] { indexes = ListIndexes(source, Namespace::Parse(ns), Finished::kInTheSet); });
     for (const bson::Document& index : PlanIndexes(indexes, {}, {.enforce = true}).create) {
       if (const std::string refusal = trials.OfIndex(index); !refusal.empty()) {
         add(fmt::format("the index {} of {}: {}", index["name"].AsString(), ns, refusal),
