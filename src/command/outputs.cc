@@ -4,6 +4,7 @@
 
 #include "aggregate/pipeline.h"
 #include "aggregate/views.h"
+#include "catalog/unfinished_output.h"
 #include "collation/spec.h"
 #include "command/batches.h"
 #include "command/collection_options.h"
@@ -19,10 +20,9 @@
 namespace underway::command {
 namespace {
 
+using catalog::kUnfinishedPrefix;
 using Documents = std::vector<bson::Document>;
 
-// Followed by the term, and a random part.
-constexpr std::string_view kUnfinishedPrefix = "tmp.underway_out.";
 constexpr size_t kBatchDocuments = 4000;
 constexpr size_t kBatchBytes = 2 << 20;
 

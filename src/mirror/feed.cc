@@ -43,6 +43,13 @@ bson::Document ShareStage(size_t lane, size_t lanes) {
   return stage.Close().Close().Close().Close().Close().Finish();
 }
 
+// What becomes of the unfinished result of a $out, even under a write block.
+bool TidiesOutput(const Set& source, bson::View event) {
+  const std::string_view kind = ToString(Field(event, "operationType"));
+  return (kind == "drop" || kind == "createIndexes") &&
+         source.IsUnfinishedOutput(ToString(Field(ToDocument(Field(event, "ns")), "coll")));
+}
+
 }  // namespace
 
 Feed::Feed(const Set& source, const Scope& scope, const Checkpoint& from)
@@ -143,7 +150,7 @@ void Feed::Keep(Lane& lane, bson::View event, Changes& changes) {
   if (!time.is(Type::kTimestamp)) Fail(Code::kProtocolError, "a change has no cluster time");
   if (wall.is(Type::kDate)) lane.as_of_ms = wall.AsDate() - source_.clock_ahead_ms;
   if (!Scope().Covers(database("ns")) && event["to"].missing()) return;
-  time_ = std::max(time_, time.AsTimestamp());
+  if (!TidiesOutput(source_, event)) time_ = std::max(time_, time.AsTimestamp());
   ++changes.count;
   bytes_ += kIdOverheadBytes;
   const auto key = bson::Optional(event, "documentKey", bson::ToDocument);

@@ -58,7 +58,7 @@ class Feed {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::vector<Lane> lanes_;  // Each thread may read its own without the lock.
-  uint64_t time_;            // Of the latest change.
+  uint64_t time_;            // Of the latest change that a write block would have refused.
   std::optional<Changes> changes_;
   size_t bytes_ = 0;
   std::optional<Error> error_;

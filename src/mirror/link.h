@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "catalog/unfinished_output.h"
 #include "catalog/write_block.h"
 #include "client/client.h"
 
@@ -27,6 +28,11 @@ class Halt : public Error {
 struct Set {
   // Throws unless it is a replica set, and the user administers it.
   static Set Connect(const client::Uri& uri);
+
+  // Whether Underway fills a collection of this name for a $out. No write block stops its drop.
+  bool IsUnfinishedOutput(std::string_view collection) const {
+    return is_underway && collection.starts_with(catalog::kUnfinishedPrefix);
+  }
 
   std::shared_ptr<const client::Topology> topology;
   bool is_underway = false;

@@ -157,6 +157,19 @@ class Runner {
     copier_.Add(std::move(*changes));
   }
 
+  // The result of a $out is copied as it grows, so that its rename leaves little to do. The pause
+  // fails that $out. One firm's block does not, and such a move follows no rename, so it waits.
+  Listing ListOriginals() {
+    Listing originals = List(source_, {.database = own_.scope.database});
+    source_.CheckIdentity();
+    if (!own_.scope.where.empty()) {
+      awaits_output_ = EraseUnfinishedOutputs(source_.set(), originals);
+    } else if (pause_) {
+      EraseUnfinishedOutputs(source_.set(), originals);
+    }
+    return originals;
+  }
+
   void MatchSchema() {
     const Clock::time_point began = Clock::now();
     const std::vector<Pair> before = copier_.Pairs();
@@ -164,7 +177,7 @@ class Runner {
       indexer_.NoteMove(ns);
       may_have_strays_ |= indexer_.running();
     };
-    copier_.SetPairs(MatchCollections(source_, target_, own_.scope, before, on_move));
+    copier_.SetPairs(MatchCollections(ListOriginals(), target_, own_.scope, before, on_move));
     if (!std::ranges::equal(contents_.pairs, copier_.Pairs(), {}, &Pair::target_uuid,
                             &Pair::target_uuid)) {
       SaveContents();
@@ -205,7 +218,8 @@ class Runner {
     if (may_have_strays_ && !indexer_.running()) list_at_ = {};
     const bool equal = enforcing_ && copier_.settled() && indexer_.settled() && !may_have_strays_;
     if (control_.stage == Stage::kStopping) return Conclude(equal);
-    if (control_.stage == Stage::kComparing && equal && close && !HasJobs(source_, own_.scope)) {
+    if (control_.stage == Stage::kComparing && equal && close && !awaits_output_ &&
+        !HasJobs(source_, own_.scope)) {
       CopyWriteResults();
       MoveTo(Stage::kReady, [](Control&) {});
     }
@@ -216,6 +230,8 @@ class Runner {
       GiveUp(
           "the source took a write in spite of its block. MongoDB lets the roles root and "
           "restore through, so give applications other users");
+    } else if (awaits_output_) {
+      GiveUp("a $out began in the source just then");
     } else if (equal && passed_ >= pause_->time && !copier_.has_unwritten()) {
       Save();  // For the way back.
       MoveTo(Stage::kAgreed,
@@ -290,6 +306,7 @@ class Runner {
   int64_t comparison_ = 0;        // The number of the one under way, or 0.
   bool enforcing_ = false;        // Unique indexes, for that comparison.
   bool may_have_strays_ = false;  // A build makes its collection again if that has just gone.
+  bool awaits_output_ = false;
   std::optional<Pause> pause_;
 };
 

@@ -19,17 +19,19 @@ std::map<std::string, std::string> NamesByUuid(const Listing& listing) {
 
 std::string DatabaseOf(const std::string& ns) { return Namespace::Parse(ns).database; }
 
+bool IsUnfinishedOutput(const Set& set, std::string_view ns) {
+  return set.IsUnfinishedOutput(Namespace::Parse(ns).collection);
+}
+
 // Keeps `copies_` equal to the target's listing as it goes.
 class Matcher {
  public:
-  Matcher(Link& source, Link& target, const Scope& scope, const OnMove& on_move)
+  Matcher(const Listing& originals, Link& target, const Scope& scope, const OnMove& on_move)
       : target_(target),
         on_move_(on_move),
         scope_(scope),
-        originals_(List(source, {.database = scope.database})),
-        copies_(List(target, scope)) {
-    source.CheckIdentity();
-  }
+        originals_(originals),
+        copies_(List(target, scope)) {}
 
   std::vector<Pair> Run(const std::vector<Pair>& known) {
     for (const auto& [ns, original] : originals_) {
@@ -88,7 +90,8 @@ class Matcher {
     for (const auto& [ns, pair] : pairs_) paired.insert(pair.target_uuid);
     for (const auto& [ns, copy] : Listing(copies_)) {
       if (paired.contains(copy.uuid)) continue;
-      if (!copy.is_view && target_.HasMatch(Namespace::Parse(ns), {})) {
+      if (!copy.is_view && !IsUnfinishedOutput(target_.set(), ns) &&
+          target_.HasMatch(Namespace::Parse(ns), {})) {
         throw Halt("{} has documents in the target that the mirror did not write", ns);
       }
       const auto original = originals_.find(ns);
@@ -153,7 +156,7 @@ class Matcher {
   Link& target_;
   const OnMove& on_move_;
   const Scope& scope_;
-  const Listing originals_;
+  const Listing& originals_;
   Listing copies_;
   std::map<std::string, Pair> pairs_;  // By namespace.
 };
@@ -189,6 +192,13 @@ Listing List(Link& link, const Scope& scope) {
   return listing;
 }
 
+bool EraseUnfinishedOutputs(const Set& set, Listing& listing) {
+  const auto is_unfinished = [&](const auto& entry) {
+    return IsUnfinishedOutput(set, entry.first);
+  };
+  return std::erase_if(listing, is_unfinished) != 0;
+}
+
 Indexes ListIndexes(Link& link, const Namespace& ns, Finished finished) {
   bson::Builder list = Command("listIndexes", ns.collection);
   if (!link.set().is_underway) {
@@ -219,9 +229,9 @@ void CheckKind(const std::string& ns, const Listed& original) {
   }
 }
 
-std::vector<Pair> MatchCollections(Link& source, Link& target, const Scope& scope,
+std::vector<Pair> MatchCollections(const Listing& originals, Link& target, const Scope& scope,
                                    const std::vector<Pair>& known, const OnMove& on_move) {
-  return Matcher(source, target, scope, on_move).Run(known);
+  return Matcher(originals, target, scope, on_move).Run(known);
 }
 
 std::string DescribeUnequal(const Namespace& ns, std::string_view index) {
@@ -262,7 +272,9 @@ bool HasJobs(Link& source, const Scope& scope) {
   const bson::Document reply = source.Run("admin", Command("listJobs", 1).Finish());
   return std::ranges::any_of(ToArray(Field(reply, "jobs")), [&](const bson::Element& each) {
     const bson::View job = ToDocument(each);
-    return ToString(Field(job, "kind")) != "migration" && scope.Covers(ToString(Field(job, "ns")));
+    const std::string_view ns = ToString(Field(job, "ns"));
+    return ToString(Field(job, "kind")) != "migration" && scope.Covers(ns) &&
+           !IsUnfinishedOutput(source.set(), ns);
   });
 }
 

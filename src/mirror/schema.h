@@ -22,6 +22,8 @@ using Listing = std::map<std::string, Listed>;  // By namespace.
 
 // Without the collections in which MongoDB keeps views, profiles and time series.
 Listing List(Link& link, const Scope& scope);
+// Takes out what a running $out fills. Returns whether there was any.
+bool EraseUnfinishedOutputs(const Set& set, Listing& listing);
 
 // An Underway leader may finish its own copy of an index long after the set has committed it, and
 // only the commit has an event.
@@ -38,7 +40,7 @@ using OnMove = std::function<void(const std::string& ns)>;
 // UUIDs and `shared` set. A new one must be saved before it gets a document. With `where` it only
 // creates, and throws Halt if one of `known` was dropped or renamed. It calls `on_move` before it
 // takes a name from a collection.
-std::vector<Pair> MatchCollections(Link& source, Link& target, const Scope& scope,
+std::vector<Pair> MatchCollections(const Listing& originals, Link& target, const Scope& scope,
                                    const std::vector<Pair>& known, const OnMove& on_move);
 
 // Waits until the indexes are built. Returns IndexSteps::held_expiry.
@@ -46,7 +48,7 @@ Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const Inde
 std::string DescribeUnequal(const Namespace& ns, std::string_view index);
 
 // Whether the source has a build that might commit after its writes are blocked, or a large
-// statement that a block would cut short.
+// statement that a block would cut short. The builds of a $out do not count.
 bool HasJobs(Link& source, const Scope& scope);
 
 }  // namespace underway::mirror

@@ -1,16 +1,19 @@
 """What a mirror does while `finish` has stopped the source's writes."""
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import bson
-from mirror_tools import assert_equal
+import pytest
+from harness import wait_until
+from mirror_tools import BLOCKED, assert_equal
 from relay import relay
 
 BODY_OFFSET = 21
 
 
 @contextlib.contextmanager
-def watched_mirror(make_mirror, source, target, before):
+def watched_mirror(make_mirror, source, target, before, *flags):
     """A mirror that follows. Each of its commands to the source waits for `before(command)`."""
 
     def answer(request, forward):
@@ -19,7 +22,7 @@ def watched_mirror(make_mirror, source, target, before):
 
     with relay(source.members[0], answer) as address:
         uris = (f"mongodb://{address}/?directConnection=true", target.uri)
-        with contextlib.closing(make_mirror(source, target, uris=uris)) as mirror:
+        with contextlib.closing(make_mirror(source, target, *flags, uris=uris)) as mirror:
             yield mirror.start().following()
 
 
@@ -69,4 +72,108 @@ def test_names_swapped_beside_a_listing_leave_other_collections_alone(make_set, 
         mirror.wait_until(lambda: mirror.status()["activity"] == "following")
         assert set(listed) == {"a", "b"}
         mirror.finish()
+    assert_equal(mirror)
+
+
+def unfinished_outputs(db):
+    return [name for name in db.list_collection_names() if name.startswith("tmp.underway_out.")]
+
+
+def held_output(members):
+    """What a $out has made while its pipeline gives nothing, which no real one does at will."""
+    term = members.client.admin.command("replSetGetStatus")["term"]
+    output = members.client.shop[f"tmp.underway_out.{term}.a"]
+    output.insert_one({"firm": 1})
+    return output
+
+
+@pytest.mark.parametrize("begins", ["before the finish", "just before the pause"])
+def test_the_pause_fails_a_running_out_and_leaves_nothing_of_it(make_set, make_mirror, begins):
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    shop = source.client.shop
+    shop.report.insert_many({"n": list(range(10_000))} for _ in range(100))
+    costly = {"$sum": {"$map": {"input": {"$range": [0, 1000]}, "in": {"$add": ["$$this", "$n"]}}}}
+    slow = [{"$unwind": "$n"}, {"$project": {"_id": 0, "sum": costly}}, {"$out": "report"}]
+    outs = []
+
+    def begin():
+        outs.append(pool.submit(shop.report.aggregate, slow))
+        wait_until(lambda: any(shop[name].find_one() for name in unfinished_outputs(shop)))
+
+    def before(command):
+        if "setWriteBlock" in command and not outs:
+            begin()
+
+    with (
+        ThreadPoolExecutor(1) as pool,
+        watched_mirror(make_mirror, source, target, before) as mirror,
+    ):
+        if begins == "before the finish":
+            begin()
+        mirror.finish()
+    assert outs[0].exception().code == BLOCKED
+    wait_until(lambda: not unfinished_outputs(shop))
+    assert_equal(mirror)
+
+
+def test_the_drop_of_a_failed_out_is_no_write_in_spite_of_the_block(make_set, make_mirror):
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    shop = source.client.shop
+    shop.c.insert_one({})
+    held_output(source).create_index("firm")
+    seen = set()
+
+    def before(command):
+        if "setWriteBlock" in command:
+            seen.add("block")
+        elif "listJobs" in command and seen == {"block"}:
+            seen.add("restart")
+            source.members[0].restart()
+            wait_until(lambda: not unfinished_outputs(shop), "the new leader's clean-up")
+
+    with watched_mirror(make_mirror, source, target, before) as mirror:
+        mirror.finish()
+    assert "restart" in seen
+    assert_equal(mirror)
+
+
+def test_the_way_back_begins_while_a_failed_out_lingers(make_set, make_mirror):
+    old, new = make_set(1, name="old"), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
+    output = held_output(old)
+    output.insert_many({"firm": firm} for firm in range(3000))
+    index = {"key": {"firm": 1}, "name": "firm"}
+    old.client.shop.command(
+        "createIndexes", output.name, indexes=[index], wait=False, docsPerSecond=1
+    )
+    make_mirror(old, new).start().following().finish()
+    assert not unfinished_outputs(new.client.shop)
+    back = make_mirror(new, old).start().following()
+    back.finish()
+    assert_equal(back)
+
+
+@pytest.mark.parametrize("begins", ["before the finish", "just before the pause"])
+def test_a_move_of_one_firm_does_not_finish_beside_a_running_out(make_set, make_mirror, begins):
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    source.client.shop.c.insert_one({"firm": 1})
+    outputs = []
+
+    def before(command):
+        if "setWriteBlock" in command and not outputs:
+            outputs.append(held_output(source))
+
+    with (
+        ThreadPoolExecutor(1) as pool,
+        watched_mirror(make_mirror, source, target, before, "--where", '{"firm": 1}') as mirror,
+    ):
+        if begins == "before the finish":
+            outputs.append(held_output(source))
+        else:
+            assert "a $out began" in mirror.try_finish().stderr
+            mirror.wait_until(lambda: mirror.status()["activity"] == "following")
+        finish = pool.submit(mirror.finish)
+        mirror.wait_until(lambda: "waiting" in mirror.status()["activity"])
+        outputs[0].rename("report")
+        finish.result()
     assert_equal(mirror)
