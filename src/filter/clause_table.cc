@@ -1,12 +1,15 @@
 #include "filter/clause_table.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <utility>
 
 #include "base/sort_distinct.h"
 #include "collation/collator.h"
 #include "expr/arena.h"
+#include "filter/filter.h"
+#include "filter/operands.h"
 #include "filter/path.h"
 
 namespace underway::filter {
@@ -46,6 +49,66 @@ std::pair<const Node*, size_t> RarestEquality(const Node& clause, const Populari
 bool IsLowerBound(const Node& node) { return node.op == Op::kGt || node.op == Op::kGte; }
 bool IsUpperBound(const Node& node) { return node.op == Op::kLt || node.op == Op::kLte; }
 
+using Comparison = expr::Expression::Comparison;
+using Paths = std::set<std::string>;
+
+// An expression's path gives a value of such a type only if it meets no array. A filter's path then
+// reaches the same value.
+bool IsPlain(bson::Value value) {
+  return !value.IsNullish() && !value.is(bson::Type::kArray) && !value.is(bson::Type::kMinKey);
+}
+
+// Adds a kIn if all the branches equate one path with plain values.
+void AddListed(const expr::Expression::Disjunction& branches, const collation::Collator* collator,
+               Paths& paths, Node& out) {
+  Compiled list;
+  for (const std::vector<Comparison>& branch : branches) {
+    if (branch.empty()) return;
+    const auto& [path, value, below, equal, above] = branch.front();
+    if (below || above || !IsPlain(value) || path != branches.front().front().path) return;
+    list.values.push_back(value);
+  }
+  if (branches.empty()) return;
+  SortValues(list, collator);
+  out.children.push_back({.op = Op::kIn,
+                          .path = *paths.insert(branches.front().front().path).first,
+                          .compiled = std::make_shared<Compiled>(std::move(list)),
+                          .collator = collator});
+}
+
+// Adds the ends of the first range that lies within one plain type.
+void AddEnds(std::span<const Comparison> all, Paths& paths, Node& out) {
+  for (size_t i = 1; i < all.size(); ++i) {
+    const Comparison& low = all[all[i].above ? i : i - 1];
+    const Comparison& high = all[all[i].above ? i - 1 : i];
+    if (!low.above || !high.below || low.path != high.path || !IsPlain(low.value) ||
+        RankOf(low.value.type()) != RankOf(high.value.type())) {
+      continue;
+    }
+    const std::string_view path = *paths.insert(low.path).first;
+    out.children.push_back({.op = Op::kGte, .path = path, .operand = low.value});
+    out.children.push_back({.op = Op::kLte, .path = path, .operand = high.value});
+    return;
+  }
+}
+
+// Conditions on paths that hold wherever a clause's expressions do. They borrow from `paths`.
+Node ImpliedBy(const Node& clause, Paths& paths) {
+  Node implied;
+  std::vector<Comparison> all;
+  for (const Node& node : clause.conjuncts()) {
+    if (node.op != Op::kExpr || IsText(node)) continue;
+    for (Comparison& each : node.compiled->expression->Comparisons()) {
+      AddListed({{all.emplace_back(std::move(each))}}, node.collator, paths, implied);
+    }
+    for (const auto& branches : node.compiled->expression->Disjunctions()) {
+      AddListed(branches, node.collator, paths, implied);
+    }
+  }
+  AddEnds(all, paths, implied);
+  return implied;
+}
+
 // All that a comparison at `path` is offered.
 absl::InlinedVector<bson::Value, 4> ValuesAt(bson::View document, std::string_view path) {
   absl::InlinedVector<bson::Value, 4> values;
@@ -60,8 +123,15 @@ absl::InlinedVector<bson::Value, 4> ValuesAt(bson::View document, std::string_vi
 
 }  // namespace
 
-ClauseTable::ClauseTable(std::span<const Node> clauses, const collation::Collator* collator)
+ClauseTable::ClauseTable(std::span<const Node> written, const collation::Collator* collator)
     : collator_(collator) {
+  std::deque<Node> implied;
+  std::vector<std::reference_wrapper<const Node>> clauses(written.begin(), written.end());
+  for (auto& clause : clauses) {
+    if (std::ranges::all_of(clause.get().conjuncts(), HasExpression)) {
+      clause = implied.emplace_back(ImpliedBy(clause, paths_));
+    }
+  }
   Popularity popularity;
   for (const Node& clause : clauses) {
     for (const Node& node : clause.conjuncts()) {

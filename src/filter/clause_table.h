@@ -9,6 +9,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -26,8 +27,8 @@ class ClauseTable {
 
   using Positions = absl::InlinedVector<uint32_t, 4>;
 
-  // Borrows only the bytes that the clauses borrow.
-  ClauseTable(std::span<const Node> clauses, const collation::Collator* collator);
+  // Borrows only the bytes that the clauses borrow, and the constants of their expressions.
+  ClauseTable(std::span<const Node> written, const collation::Collator* collator);
 
   // In ascending order.
   Positions Candidates(bson::View document) const;
@@ -47,6 +48,7 @@ class ClauseTable {
   void FindRanges(bson::View document, Positions& found) const;
 
   const collation::Collator* collator_;
+  std::set<std::string> paths_;                   // of expressions
   std::map<std::string_view, ByKey> equalities_;  // by path
   std::map<std::string_view, std::vector<Range>> ranges_;
   Positions others_;

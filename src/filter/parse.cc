@@ -3,7 +3,6 @@
 #include <array>
 #include <functional>
 #include <iterator>
-#include <map>
 #include <utility>
 
 #include "base/error.h"
@@ -76,31 +75,15 @@ bool HasExpression(const Node& node) {
 constexpr size_t kFewOperands = 32;
 constexpr size_t kMaxSplitBranches = 1000;
 
-// Whether an expression is a $or of up to `most` operands, or a short $and with such an operand.
-bool HasOr(Value spec, size_t most) {
+// Whether an expression is a $or that may be split, or a short $and with such an operand.
+bool HasOr(Value spec) {
   if (!spec.is(Type::kDocument) || spec.AsView().Count() != 1) return false;
   const auto [name, operands] = spec.AsView().front();
   if (!operands.is(Type::kArray)) return false;
   const size_t count = operands.AsView().Count();
-  if (name == "$or") return count != 0 && count <= most;
+  if (name == "$or") return count != 0 && count <= kMaxSplitBranches;
   return name == "$and" && count <= kFewOperands &&
-         std::ranges::any_of(operands.AsView(),
-                             [most](const Element& each) { return HasOr(each.value, most); });
-}
-
-// Whether no field is compared in every branch of a $or, so that no single scan can serve it.
-bool SpansFields(const expr::Expression& disjunction) {
-  const std::vector<expr::Expression::Disjunction> found = disjunction.Disjunctions();
-  if (found.size() != 1) return false;
-  std::map<std::string_view, size_t> leading;  // For each path, the branches in a row that have it.
-  size_t seen = 0;
-  for (const auto& branch : found.front()) {
-    for (const auto& comparison : branch) {
-      if (size_t& count = leading[comparison.path]; count == seen) ++count;
-    }
-    ++seen;
-  }
-  return std::ranges::none_of(leading, [seen](const auto& each) { return each.second == seen; });
+         std::ranges::any_of(operands.AsView(), HasOr, &Element::value);
 }
 
 // Joins nodes by kAnd or kOr, keeping the shapes that node.h promises. One node needs no vector.
@@ -243,16 +226,11 @@ class Parser {
     return TextNode(operand.AsView());
   }
 
-  // A $or becomes one of the filter's own, each of whose branches can have an index. A long one
-  // costs less whole, so it does only if it needs several indexes.
+  // A $or becomes one of the filter's own, each of whose branches can have an index.
   Node Expression(Value spec) const {
-    const bool may_split = HasOr(spec, kMaxSplitBranches);
-    if (may_split && (spec.AsView().front().name == "$and" || HasOr(spec, kFewOperands))) {
-      return Split(spec.AsView().front());
-    }
+    if (HasOr(spec)) return Split(spec.AsView().front());
     expr::Expression expression = expr::Expression::Parse(spec, *variables_);
     memory_.Add(MemoryCharge::kStepBytes + kCopies * expression.ComparedBytes());
-    if (may_split && SpansFields(expression)) return Split(spec.AsView().front());
     return CompiledNode(Op::kExpr, {}, {.expression = std::move(expression)});
   }
 

@@ -7,6 +7,7 @@
 #include "base/operation.h"
 #include "bson/builder.h"
 #include "bson/json.h"
+#include "filter/clause_table.h"
 
 namespace underway::filter {
 namespace {
@@ -196,6 +197,56 @@ std::string Refusal(const bson::Document& spec, bson::View document = {}) {
     return error.what();
   }
   return "";
+}
+
+TEST(FilterTest, AWideOrOfExpressionsTriesOnlyTheClausesThatMayMatch) {
+  for (const std::string_view form :
+       {R"({{"$eq": ["$a.b", {0}]}})", R"({{"$in": ["$a.b", [{0}, "x"]]}})",
+        R"({{"$and": [{{"$eq": ["$c", 1]}}, {{"$eq": [{0}, "$a.b"]}}]}})",
+        R"({{"$and": [{{"$lt": ["$a.b", {0}.5]}}, {{"$gte": ["$a.b", {0}]}}]}})"}) {
+    std::string clauses = fmt::format(fmt::runtime(form), 0);
+    for (int i = 1; i < 40; ++i) clauses += "," + fmt::format(fmt::runtime(form), i);
+    const bson::Document spec = FromJson(R"({"$expr": {"$or": [)" + clauses + "]}}");
+    const Filter filter = Filter::Parse(spec);
+    ASSERT_EQ(filter.root().op, Op::kOr);
+    EXPECT_THAT(filter.root().compiled->clauses->Candidates(FromJson(R"({"a": {"b": 7}, "c": 1})")),
+                testing::ElementsAre(7));
+  }
+}
+
+TEST(FilterTest, AWideOrOfExpressionsAnswersAsItsClausesDoInTurn) {
+  const bson::Document list = FromJson(R"([1, 1.0, 2, 3, "a", "b", null, true, [], [1], [0, 4],
+      {"b": 1}, {"b": 2}, {"b": [2]}, {"0": 1}, [{"b": 1}], [{"b": 0}, {"b": 4}], {"$minKey": 1},
+      {"$maxKey": 1}, {"$undefined": true}, {"$numberDouble": "NaN"}, {"$numberDecimal": "2.0"}])");
+  std::vector<std::string> values;
+  std::vector<bson::Document> documents(1);
+  for (const bson::Element& each : list.view()) {
+    values.push_back(bson::ToJson(each.value));
+    documents.push_back(bson::Builder().Add("a", each.value).Finish());
+  }
+  const auto check = [&](const std::string& clause) {
+    std::string clauses = clause;
+    for (size_t i = 0; i < ClauseTable::kMinClauses; ++i) clauses += R"(, {"$eq": ["$z", 1]})";
+    const bson::Document spec = FromJson(R"({"$expr": {"$or": [)" + clauses + "]}}");
+    const Filter filter = Filter::Parse(spec);
+    for (const bson::Document& document : documents) {
+      ASSERT_EQ(filter.Matches(document), Matches(filter.root().children.front(), document))
+          << clause << bson::ToJson(document.view());
+    }
+  };
+  for (const std::string_view path : {"$a", "$a.b", "$a.0"}) {
+    const auto call = [&](std::string_view name, const std::string& value) {
+      return fmt::format(R"({{"{}": ["{}", {{"$literal": {}}}]}})", name, path, value);
+    };
+    for (const std::string& x : values) {
+      check(call("$eq", x));
+      for (const std::string& y : values) {
+        check(call("$in", fmt::format("[{}, {}]", x, y)));
+        check(fmt::format(R"({{"$and": [{}, {}]}})", call("$gte", x), call("$lte", y)));
+        check(fmt::format(R"({{"$and": [{}, {}]}})", call("$lt", x), call("$gt", y)));
+      }
+    }
+  }
 }
 
 TEST(FilterTest, NamesWhatItRefuses) {
