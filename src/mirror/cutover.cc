@@ -73,12 +73,6 @@ Control BeginPause(Link& source, Link& target, const std::string& id) {
   });
 }
 
-// The first half of Underway's UUIDs is the set's id, which a restore changes.
-bool SameCollection(const Set& set, std::string_view uuid, std::string_view other) {
-  const size_t from = set.is_underway ? uuid.size() / 2 : 0;
-  return uuid.size() == other.size() && uuid.substr(from) == other.substr(from);
-}
-
 }  // namespace
 
 Control RequireMirror(Link& source, Link& target) {
@@ -158,9 +152,20 @@ void ReleaseSource(Link& source, Link& target, const std::string& id, bool was_l
   const auto is_due = [](const Control& now) {
     return now.stage == Stage::kStopping || now.passed();
   };
-  const std::vector<catalog::WriteBlock> blocks = source.Blocks();
-  const Control before = load();
-  if (is_due(before) || !(before.blocks_source || was_late)) return;
+  std::vector<catalog::WriteBlock> blocks;
+  Control before;
+  const auto must_lift = [&] { return !is_due(before) && (before.blocks_source || was_late); };
+  source.Retry([&] {
+    const std::vector<Link::PendingBlock> pending = source.PendingBlocks();
+    blocks = source.Blocks();
+    before = load();
+    for (const auto& [name, operation] : pending) {
+      if (!must_lift() || !before.HasSet({name})) continue;
+      source.Run("admin", Command("killOp", 1).Add("op", operation).Finish());
+      Fail(Code::kExceededTimeLimit, "the source is still setting the mirror's write block");
+    }
+  });
+  if (!must_lift()) return;
   for (const catalog::WriteBlock& block : blocks) {
     if (before.HasSet(block)) source.LiftBlock(block.name);
   }
@@ -169,7 +174,7 @@ void ReleaseSource(Link& source, Link& target, const std::string& id, bool was_l
   });
   // MongoDB's block has no name, so a process that stood still may have lifted a later pause's.
   if (!source.set().is_underway && is_due(after)) {
-    source.SetBlock({});
+    source.SetBlock(after.SourceBlock());
     ReleaseSource(source, target, id, true);
   }
 }
@@ -209,12 +214,13 @@ void Discard(Link& target, const std::string& id) {
   Authorize(target, control);
   for (size_t session = 0; session < kSessions; ++session) TakeSession(target, control, session);
   const auto contents = LoadRecord<Contents>(target, id);
+  const Listing listing = List(target, control.scope);
+  std::set<std::string> copies;
+  for (const Pair& pair : contents.pairs)
+    copies.insert(CurrentUuid(target.set(), listing, pair.target_uuid));
   const bson::View where = control.scope.where;
-  for (const auto& [name, listed] : List(target, control.scope)) {
-    const auto is_its_pair = [&, &uuid = listed.uuid](const Pair& pair) {
-      return SameCollection(target.set(), pair.target_uuid, uuid);
-    };
-    const bool is_copy = std::ranges::any_of(contents.pairs, is_its_pair);
+  for (const auto& [name, listed] : listing) {
+    const bool is_copy = copies.contains(listed.uuid);
     if (where.empty() && (is_copy || listed.is_view)) {
       target.Drop(Namespace::Parse(name));
     } else if (is_copy) {

@@ -9,11 +9,13 @@ namespace {
 using bson::Field;
 
 // MongoDB does not retry this command's own write conflicts.
-bson::Document SetBlockMode(client::Client& client, bool on) {
+bson::Document SetBlockMode(client::Client& client, bool on, const std::string& name) {
+  const bson::Document command =
+      Command("setUserWriteBlockMode", 1).Add("global", on).Add("comment", name).Finish();
   bson::Document reply;
   client.Retry([&] {
     try {
-      reply = client.Run("admin", Command("setUserWriteBlockMode", 1).Add("global", on).Finish());
+      reply = client.Run("admin", command);
     } catch (const Error& error) {
       if (error.code() != Code::kWriteConflict) throw;
       throw Error(Code::kExceededTimeLimit, error.what());
@@ -139,12 +141,28 @@ uint64_t Link::SetBlock(const catalog::WriteBlock& block) {
   bson::Builder command;
   bson::record::Put(command, "setWriteBlock", block);
   return client::OperationTime(set_.is_underway ? Run("admin", command.Finish())
-                                                : SetBlockMode(*this, true));
+                                                : SetBlockMode(*this, true, block.name));
 }
 
 void Link::LiftBlock(const std::string& name) {
   set_.is_underway ? Run("admin", Command("liftWriteBlock", name).Finish())
-                   : SetBlockMode(*this, false);
+                   : SetBlockMode(*this, false, name);
+}
+
+std::vector<Link::PendingBlock> Link::PendingBlocks() {
+  if (set_.is_underway) return {};
+  bson::Builder list = Command("currentOp", 1);
+  list.Add("command.setUserWriteBlockMode", 1).Add("command.global", true);
+  list.Open("command.comment").Add("$gt", "").Close();
+  const bson::Document reply = Run("admin", list.Finish());
+  std::vector<PendingBlock> pending;
+  for (const bson::Element& each : ToArray(Field(reply, "inprog"))) {
+    const bson::View operation = ToDocument(each);
+    const bson::View command = ToDocument(Field(operation, "command"));
+    pending.push_back(
+        {std::string(ToString(Field(command, "comment"))), ToInteger(Field(operation, "opid"))});
+  }
+  return pending;
 }
 
 }  // namespace underway::mirror

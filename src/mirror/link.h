@@ -75,6 +75,13 @@ class Link : public client::Client {
   uint64_t SetBlock(const catalog::WriteBlock& block);
   void LiftBlock(const std::string& name);
 
+  // MongoDB's SetBlock waits for open transactions and stalls all writes, even if its caller dies.
+  struct PendingBlock {
+    std::string name;
+    int64_t operation = 0;  // For killOp.
+  };
+  std::vector<PendingBlock> PendingBlocks();
+
  private:
   void AddPass(std::string_view pass, bson::Builder& command) const;
 

@@ -23,6 +23,36 @@ void PlanWayBack(Link& source, const Control& outward, Plan& plan) {
   }
 }
 
+// A restored set has the same collections under other UUIDs, and none of their history.
+void AllowForRestore(Link& source, const Scope& scope, Plan& plan) {
+  const Listing originals = List(source, scope);
+  bool restored = false;
+  for (Pair& pair : plan.contents.pairs) {
+    const std::string uuid = CurrentUuid(source.set(), originals, pair.source_uuid);
+    if (std::exchange(pair.source_uuid, uuid) == uuid) continue;
+    restored = true;
+    pair.uncopied = CutAt({});
+    pair.copied = 0;
+  }
+  const auto is_view = [](const auto& entry) { return entry.second.is_view; };
+  // With no collection to tell by, no history is needed either.
+  if (restored || std::ranges::all_of(originals, is_view)) plan.start_time = source.CommittedTime();
+  if (restored)
+    plan.notes.emplace_back(
+        "The source was restored, so all is read again, and what differs is copied.");
+}
+
+// Its records are then older than what the mirror has done to the source.
+void RefuseRestoredTarget(Link& target, const Plan& plan) {
+  const Listing copies = List(target, plan.control.scope);
+  for (const Pair& pair : plan.contents.pairs) {
+    if (CurrentUuid(target.set(), copies, pair.target_uuid) == pair.target_uuid) continue;
+    throw Halt(
+        "the target was restored in the middle of this mirror: run `mirror abort --discard`, and "
+        "begin again");
+  }
+}
+
 // What the target has under other names than the source is its own, and stays out of the mirror.
 void SpareTargetsOwn(const Listing& originals, const Listing& copies, Scope& scope) {
   std::set<std::string> databases = {scope.database};
@@ -146,6 +176,11 @@ void Check(Link& source, Link& target, const Options& options, Plan& plan) {
   if (options.scope.database.empty()) CheckAdminDatabase(source, plan);
   if (options.users) CheckUsers(source, target, plan);
   NoteLimitsOfBlock(source, plan);
+  if (plan.control.returns && !target.set().is_underway && !options.scope.database.empty()) {
+    plan.notes.emplace_back(
+        "`mirror finish` lets every database of a MongoDB target take writes, even one that has "
+        "moved elsewhere.");
+  }
 }
 
 }  // namespace
@@ -184,8 +219,10 @@ Plan MakePlan(Link& source, Link& target, const Options& options, bool thorough)
     if (same && (last->stage != Stage::kFinished || StillBlocks(source, *last))) {
       plan.kind = last->passed() ? Plan::Kind::kFinished : Plan::Kind::kResume;
       plan.control = *last;
-      if (last->passed() || !thorough) return plan;
+      if (last->passed()) return plan;
       plan.contents = LoadRecord<Contents>(target, last->id);
+      RefuseRestoredTarget(target, plan);
+      if (!thorough) return plan;
     }
   }
   for (const Control& outward : LoadFinished(source)) {
@@ -195,6 +232,7 @@ Plan MakePlan(Link& source, Link& target, const Options& options, bool thorough)
       PlanWayBack(source, outward, plan);
     }
   }
+  if (plan.kind == Plan::Kind::kWayBack) AllowForRestore(source, scope, plan);
   Check(source, target, options, plan);
   return plan;
 }

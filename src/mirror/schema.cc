@@ -192,6 +192,16 @@ Listing List(Link& link, const Scope& scope) {
   return listing;
 }
 
+// The first half comes from the set's id, and the second is the collection's id.
+std::string CurrentUuid(const Set& set, const Listing& listing, const std::string& uuid) {
+  if (!set.is_underway) return uuid;
+  const size_t half = uuid.size() / 2;
+  for (const auto& [ns, any] : listing) {
+    if (!any.is_view) return any.uuid.substr(0, half) + uuid.substr(half);
+  }
+  return uuid;
+}
+
 bool EraseUnfinishedOutputs(const Set& set, Listing& listing) {
   const auto is_unfinished = [&](const auto& entry) {
     return IsUnfinishedOutput(set, entry.first);

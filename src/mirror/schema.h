@@ -22,6 +22,8 @@ using Listing = std::map<std::string, Listed>;  // By namespace.
 
 // Without the collections in which MongoDB keeps views, profiles and time series.
 Listing List(Link& link, const Scope& scope);
+// What a UUID that the set once gave is in `listing`. A restore changes all of Underway's.
+std::string CurrentUuid(const Set& set, const Listing& listing, const std::string& uuid);
 // Takes out what a running $out fills. Returns whether there was any.
 bool EraseUnfinishedOutputs(const Set& set, Listing& listing);
 

@@ -453,6 +453,37 @@ def test_an_abort_during_the_pause_releases_the_source(make_set, target, make_mi
     assert_equal(mirror)
 
 
+@pytest.mark.parametrize("fate", [signal.SIGTERM, signal.SIGKILL, None], ids=str)
+def test_a_failed_finish_calls_off_a_block_that_mongodb_has_yet_to_set(
+    make_set, target, make_mirror, fate
+):
+    source = make_set(1, kind=MongoSet)
+    db = source.client.shop
+    fill(db.c, 10)
+    mirror = make_mirror(source, target).start().following()
+
+    def pending():
+        return source.client.admin.command("currentOp", **{"command.global": True})["inprog"]
+
+    with ThreadPoolExecutor(1) as pool, source.client.start_session() as session:
+        session.start_transaction()
+        db.c.insert_one({"_id": "held"}, session=session)
+        finish = pool.submit(mirror.command, "finish", "--max-pause-seconds", 5, check=False)
+        wait_until(pending)
+        if fate:
+            mirror.process.send_signal(fate)
+        assert "the source goes on" in finish.result().stderr
+        assert not pending()
+        db.c.insert_one({"_id": "beside the transaction"})
+        session.commit_transaction()
+    db.c.insert_one({"_id": "after it"})
+    if fate:
+        mirror.exit_code()
+        mirror.start().following()
+    mirror.finish()
+    assert_equal(mirror)
+
+
 def test_a_discarded_mirror_leaves_the_target_as_it_was(make_set, target, make_mirror):
     source = make_set(1)
     fill(source.client.shop.c, 10)
@@ -580,9 +611,33 @@ def test_a_restored_target_discards_its_copy(make_set, target, make_mirror, tmp_
     restored = make_set(1, name="new", start=False)
     underway("restore", tmp_path / "backup", "--dir", restored.members[0].dir)
     copy = restored.start().client.shop.c
+    resumed = make_mirror(source, restored, *where).start()
+    assert resumed.exit_code() == 1 and "run `mirror abort --discard`" in resumed.log()
     assert copy.count_documents({}) > 0
     underway("mirror", "abort", "--discard", "--from", source.uri, "--to", restored.uri)
     assert copy.count_documents({}) == 0
+
+
+@pytest.mark.parametrize("moved", ["from mongodb", "from underway", "one firm"])
+def test_the_way_back_from_a_restored_set_keeps_the_old_collections(
+    make_set, target, make_mirror, tmp_path, moved
+):
+    old = make_set(1, kind=MongoSet) if moved == "from mongodb" else make_set(1, name="old")
+    where = ["--where", '{"b": 0}'] if moved == "one firm" else []
+    fill(old.client.shop.c, 100)
+    [before] = old.client.shop.list_collections()
+    make_mirror(old, target, *where).start().following().finish()
+    target.client.shop.c.delete_one({"_id": 1})
+    target.client.shop.c.update_one({"_id": 2}, {"$set": {"n": "before the backup"}})
+    underway("backup", tmp_path / "backup", "--uri", target.uri)
+    restored = make_set(1, name="new", start=False)
+    underway("restore", tmp_path / "backup", "--dir", restored.members[0].dir)
+    restored.start().client.shop.c.insert_one({"_id": "after the restore", "b": 0})
+    back = make_mirror(restored, old, *where).start().following()
+    assert list(old.client.shop.list_collections()) == [before]
+    restored.client.shop.c.insert_one({"_id": "followed", "b": 0})
+    back.finish()
+    assert_equal(back)
 
 
 def test_a_new_leader_of_the_target_keeps_the_copy_of_an_unfinished_out(make_set, make_mirror):
