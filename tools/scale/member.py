@@ -1,7 +1,6 @@
 """One member on this machine. Its state is in files, so several drivers can share it."""
 
 import contextlib
-import fcntl
 import functools
 import json
 import os
@@ -66,9 +65,8 @@ class Member:
         if pid := self._pid():
             self.record("kill", role=self.role(), job=self.job())
             os.kill(pid, signal.SIGKILL)
-            handle = os.open(self._directory, os.O_RDONLY)
-            fcntl.flock(handle, fcntl.LOCK_EX)  # Waits for the process to let go of it.
-            os.close(handle)
+            while not _has_exited(pid):  # It can hold its port for longer than its directory.
+                time.sleep(0.01)
 
     def wipe(self) -> None:
         """Of a member that is not running."""
@@ -114,6 +112,14 @@ class Member:
             return self._client.admin.command(command)
         except pymongo.errors.PyMongoError:
             return {}
+
+
+def _has_exited(pid: int) -> bool:
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return True
+    return "State:\tZ" in status and "Threads:\t1\n" in status
 
 
 def _usage(process: Path) -> Record:
