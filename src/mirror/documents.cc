@@ -244,11 +244,6 @@ void Documents::Write(std::span<const Version> versions) {
     findings_.push_back({Finding::Kind::kRefused, bson::OwnedValue(version.id), error.what()});
   };
   Send(Verb::kDelete, gone, fail);
-  // Underway logs each replacement by a collated `_id` alone, but inserts together.
-  if (collator_ != nullptr) {
-    Send(Verb::kInsert, std::exchange(changed, {}),
-         [&](const Version& each, const Error&) { changed.push_back(each); });
-  }
   Send(Verb::kReplace, changed,
        [&](const Version& each, const Error&) { refused.push_back(each); });
   Send(Verb::kDelete, refused, fail);
