@@ -32,8 +32,6 @@ class ClauseTable {
 
   // In ascending order.
   Positions Candidates(bson::View document) const;
-  // How many are candidates for every document.
-  size_t always_tried() const { return others_.size(); }
 
  private:
   // Both ends count as within.

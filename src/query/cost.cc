@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "filter/clause_table.h"
 #include "query/key_scan.h"
 #include "query/source.h"
 
@@ -31,15 +30,6 @@ int64_t ReadCost(const Candidate& scan) {
   if (scan.table.kind() == Table::Kind::kDocuments) return kNextDocumentCost - 1;
   if (!scan.covers_output || scan.table.any_multikey()) return kFetchCost;
   return scan.exact ? 0 : 1;
-}
-
-int64_t RejectCost(const Goal& goal) {
-  size_t clauses = 0;
-  for (const filter::Node* node : goal.conjuncts) {
-    if (node->op == filter::Op::kOr && node->compiled)
-      clauses += node->compiled->clauses->always_tried();
-  }
-  return static_cast<int64_t>(clauses);
 }
 
 std::span<const Candidate> ScansOf(const Candidate& candidate) {

@@ -26,9 +26,6 @@ std::span<const Candidate> ScansOf(const Candidate& candidate);
 
 // Of reading what one entry leads to.
 int64_t ReadCost(const Candidate& scan);
-// Of the clauses of wide $ors that a document must fail in turn. Other tests cost too little to
-// count.
-int64_t RejectCost(const Goal& goal);
 // Of reading the whole collection.
 int64_t ScanCost(const Goal& goal, int64_t wanted);
 

@@ -105,11 +105,9 @@ class Counter {
 // `wanted`, it skips from value to value to the end, and keeps nothing.
 class Trial : public Source {
  public:
-  Trial(const Candidate& candidate, const Goal& goal, int64_t wanted, SharedState& shared)
+  Trial(const Candidate& candidate, int64_t wanted, SharedState& shared)
       : candidate_(candidate),
         wanted_(std::min<size_t>(wanted, kMaxTrialResults)),
-        // A union reads only documents that some clause has led to.
-        reject_cost_(candidate.disjunction == nullptr && !candidate.exact ? RejectCost(goal) : 0),
         shared_(shared) {}
 
   // Goes on until its cost reaches `budget`. Tells whether it has found enough, or all.
@@ -191,13 +189,12 @@ class Trial : public Source {
         candidate_.narrows_reads != candidate_.narrows_scan && !candidate_.disjunction;
     const int64_t back = candidate_.direction == store::Direction::kBackward ? kStepBackCost : 0;
     const int64_t step = skips ? kSkipCost + kStepsPerSkip * back : 1 + back;
-    const int64_t read = reject_cost_ + (sequential ? kNextDocumentCost + back : kFetchCost);
-    return shared_.stats.keys_examined * step + shared_.stats.documents_examined * read;
+    return shared_.stats.keys_examined * step +
+           shared_.stats.documents_examined * (sequential ? kNextDocumentCost + back : kFetchCost);
   }
 
   const Candidate& candidate_;
   const size_t wanted_;
-  const int64_t reject_cost_;
   SharedState& shared_;
   std::unique_ptr<Source> source_;
   Stats stats_;
@@ -222,7 +219,7 @@ class Racer {
     for (size_t i = 0; i < lanes_.size(); ++i) {
       const bool may_stop = wanted != 0 || SkipsUnlessFiltered(candidates[i]);
       if (may_stop && !Sorts(candidates[i], goal)) {
-        lanes_[i].trial = std::make_unique<Trial>(candidates[i], goal, wanted, shared);
+        lanes_[i].trial = std::make_unique<Trial>(candidates[i], wanted, shared);
         ++trials_;
       } else {
         lanes_[i].counter.emplace(candidates[i], goal, wanted);
@@ -401,9 +398,8 @@ Winner RaceForOrder(const std::vector<Candidate>& candidates, size_t likeliest, 
   trials.reserve(candidates.size());
   std::deque<Counter> counters;
   for (const Candidate& each : candidates) {
-    trials.push_back(Sorts(each, goal)
-                         ? nullptr
-                         : std::make_unique<Trial>(each, goal, kResultsForOrder, shared));
+    trials.push_back(Sorts(each, goal) ? nullptr
+                                       : std::make_unique<Trial>(each, kResultsForOrder, shared));
   }
   const auto won = [&](size_t i, bool goes_on) {
     shared.stats = goes_on ? trials[i]->stats() : Stats();
