@@ -63,6 +63,17 @@ The table for ASCII, on 200,000 documents, in ms of the member's processor time 
 Requests without a collation show no change beyond the noise, which was about 10%. Before and after, in the same units: ten scans 260 and 270, ten sorts 640 and 610, ten groups 720 and 720.
 4,000 reads by an index took 220 and 290 in a first series of five, and 420 and 390 in a second of eleven.
 
+A `bulk_write` of 20,000 statements by a collated `_id` took these times in ms, in three alternating runs. One member, a standalone MongoDB and PyMongo shared four cores of a busy machine, with files in memory.
+
+| Statement | Before | Without a plan (`8215691b`) | MongoDB |
+|---|---|---|---|
+| Upsert of a new `_id` | 7,812; 6,774; 7,741 | 440; 360; 422 | 426; 323; 392 |
+| Update by another spelling | 7,166; 7,126; 5,347 | 355; 331; 308 | 387; 461; 380 |
+| Replacement | 5,857; 8,461; 6,964 | 124; 172; 114 | 415; 398; 326 |
+| Delete | 4,883; 7,302; 8,257 | 116; 112; 122 | 417; 315; 366 |
+
 ## Checks
 
 `tests/differential/compare_collations.py` ran 45,000 random requests beside MongoDB. The first difference of each seed was of one of three kinds, none from collations: `nModified` of a `$push` that changes nothing, MongoDB's index bounds for `/^é*/`, and groups that tie in the script's own sort. The script now avoids them, and the same 150 seeds then gave no difference.
+
+In one run of 30 s on three members, four clients upserted by rival spellings, while transactions changed the stored spelling 1,813 times and the leader was killed four times. Each of the 45,040 acknowledged writes was found once, and no two `_id`s were equal.

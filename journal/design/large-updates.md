@@ -28,3 +28,6 @@ That is 1.7 to 1.8 times MongoDB's median, which **misses** the goal of 1.5. Mon
 
 Before release 0.6.0, three more runs on a busy machine gave 1.9 to 2.4 times MongoDB's median. A profile of the 14 MB array showed eleven passes over the document, each of 3 to 7% of the samples: six copies, three comparisons and two hashes.
 Two comparisons could skip the fields that no operator names. That would save about a seventh, miss the goal still, and touch the descriptions of change events, so it was not built.
+
+A later profile of all three documents, on the source of `52f30422`, looked for needless copies. The six copies took 30% of the samples, the comparisons 13%, the hashes 4% and the zeroing of pages 11%. Two copies are reads from the store,
+two make the new version on the leader and in apply, and two are RocksDB's, into its batch and its memtable. None can go without a change to the store or to apply, so nothing was changed. That run took 2.0 to 2.5 times MongoDB's median.

@@ -41,3 +41,6 @@ as integers made no difference that these runs can show. Before the change, 45% 
 for the same documents, 318 against 561 ms, though by one field and not two. The planner does not try it, since such a sort could outgrow its memory. That is the next step.
 
 An exact average took 16% of a moving average. While the sum is an integer of up to 2⁵³, one division of doubles gives the same bits. That took the moving average from 596 ms to 502-520, a gain of 2.1x to 2.2x over MongoDB.
+
+A later profile of a rank, on `52f30422`, had 36% of its samples in fetching documents, mostly from the cache of values, 22% in stepping along the index, and 20% in the stage itself. So even a stage that cost nothing
+would gain only about 1.6x over MongoDB. It was left as it is.

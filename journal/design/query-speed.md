@@ -513,3 +513,23 @@ slowed those that one scan already served. So a long one is split only if no fie
 | The same, and an equality on `_id` | 8.2 | 3.8 | 9.8 | 4.0 |
 
 The first five by `_id` of 40 equalities take **6 ms**, before and after, against MongoDB's 1.4. On 400 random filters of 32 to 120 branches, of which 210 ran as unions, all answers agreed with MongoDB's.
+
+### A table for the clauses of an expression
+
+That page was slow because the race tries the order of `_id` first, and each document then failed all 40 expressions. A plain wide `$or` has a table that finds the few clauses that a document may match. Expressions now enter that table
+by their equalities, lists and closed ranges (`52f30422`). With the table, splitting every `$or` is better overall, and takes less code. It still costs about 4 ms at 1,000 branches where one scan would read little.
+
+| Median ms of seven, one run, 20,000 documents, four cores of a busy machine | MongoDB 7.0 | Before | The table | The table, always split |
+|---|--:|--:|--:|--:|
+| First five by `_id`: 40 equalities on two fields | 1.9 | 3.6 | 2.3 | 2.0 |
+| 40 closed ranges on two fields | 2.9 | 5.3 | 2.6 | 2.7 |
+| 300 pairs of equalities | 18 | 38 | 37 | 5.0 |
+| All matches of 1,000 equalities on two fields | 1,544 | 90 | 15 | 14 |
+| 1,000 on one field, and an equality on `_id` | 19 | 2.8 | 3.0 | **7.2** |
+
+The data behind the earlier 6 ms were not kept. Over seven new sets of data, the gain of 40 equalities on two fields was as low as 0.36x before, and is 0.70x to 1.7x now, in three runs each.
+On 2,550 random filters, with arrays, nulls and collations, the results, counts and updates all agreed with MongoDB's.
+
+Two kinds still **miss** the goal. A `$or` of 2,000 branches is not split, and its first five took 1,635 to 1,890 ms against MongoDB's 488 to 882. And the table cannot hold an open range, since an expression
+ranks an array above every number. With 40 of those, two sets of data in six took 15 to 20 ms against 2.0 to 3.2. Charging a trial for the clauses that it must try (`99c35615`) took one of the two to
+3.4 and 4.1 ms, and left the other at 17 and 21. It was taken back.

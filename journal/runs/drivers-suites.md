@@ -25,7 +25,7 @@ PyMongo's set-up was changed not to ask for `getCmdLineOpts`. Tests that need fa
 | `sort` in `updateOne` and `replaceOne`, and a linearizable `$out`, are accepted | 5 | |
 | An exhaust cursor is an ordinary one; a view gives no event | 2 | |
 | A transaction's size; its insert creates the collection at once | 2 | |
-| **The rest** | **5** | **1** |
+| **The rest**, which [the manual](../../docs/compatibility.md) has listed since | **5** | **1** |
 | KB849: `$out` and `$merge` on a follower | 2 | |
 | An unknown stage in a change stream gets error 20, not 40324 | 1 | |
 | An unknown stage in an update's pipeline fails its statement, not the command | 1 | |
