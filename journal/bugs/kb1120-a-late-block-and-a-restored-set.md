@@ -1,4 +1,4 @@
-# KB1120, KB1121 and KB1122: three faults of mirrors
+# KB1120 to KB1124: five faults of mirrors
 
 **Found by** an independent, model-run check, before mirrors were released. The tests are in `mirrors/test_mirror.py`, and failed before the fixes.
 
@@ -20,3 +20,14 @@ The plan now gives the saved UUIDs their present form. It starts from the presen
 
 MongoDB's one block has no name or scope, and the returning database needs it lifted. The mirrors that rely on it may keep their records in other sets, so none can tell whether another does.
 `check` and `run` now say so on such a way back. The test is in `tests/known/test_mirrors.py`.
+
+## KB1123: a build outlived its run and its original
+
+If `run` ended while the target built an index, and the source then dropped that index, the next `run` listed it on neither side. It committed after the finish, and a TTL index then expired documents that the source had kept.
+
+The mirror now waits for a collection's builds in the target before it compares its indexes. Aborting the build would be quicker, but a move of one firm may drop nothing, and a build that is still wanted should go on.
+
+## KB1124: the first fix of KB1120 left a race
+
+While the command writes its record, `currentOp` shows it as an insert, which the filter missed. `serverStatus` then gives the mode 0, for unknown, which was read as no block.
+The filter now goes by the comment alone, and an unknown mode is asked for again.

@@ -156,14 +156,15 @@ void ReleaseSource(Link& source, Link& target, const std::string& id, bool was_l
   Control before;
   const auto must_lift = [&] { return !is_due(before) && (before.blocks_source || was_late); };
   source.Retry([&] {
-    const std::vector<Link::PendingBlock> pending = source.PendingBlocks();
-    blocks = source.Blocks();
-    before = load();
-    for (const auto& [name, operation] : pending) {
-      if (!must_lift() || !before.HasSet({name})) continue;
+    for (const auto& [name, operation] : source.PendingBlocks()) {
+      before = load();
+      if (!must_lift()) return;
+      if (!before.HasSet({name})) continue;
       source.Run("admin", Command("killOp", 1).Add("op", operation).Finish());
       Fail(Code::kExceededTimeLimit, "the source is still setting the mirror's write block");
     }
+    blocks = source.BlocksNow();
+    before = load();
   });
   if (!must_lift()) return;
   for (const catalog::WriteBlock& block : blocks) {

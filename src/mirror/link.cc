@@ -9,9 +9,8 @@ namespace {
 using bson::Field;
 
 // MongoDB does not retry this command's own write conflicts.
-bson::Document SetBlockMode(client::Client& client, bool on, const std::string& name) {
-  const bson::Document command =
-      Command("setUserWriteBlockMode", 1).Add("global", on).Add("comment", name).Finish();
+bson::Document SetBlockMode(client::Client& client, bson::View mode) {
+  const bson::Document command = Command("setUserWriteBlockMode", 1).AddAll(mode).Finish();
   bson::Document reply;
   client.Retry([&] {
     try {
@@ -123,44 +122,54 @@ uint64_t Link::CommittedTime() {
 
 std::vector<catalog::WriteBlock> Link::Blocks() {
   std::vector<catalog::WriteBlock> blocks;
+  Retry([&] { blocks = BlocksNow(); });
+  return blocks;
+}
+
+std::vector<catalog::WriteBlock> Link::BlocksNow() {
+  std::vector<catalog::WriteBlock> blocks;
   if (set_.is_underway) {
     ForEach("admin", Command("listWriteBlocks", 1).Finish(), [&](bson::View block) {
       blocks.push_back(bson::record::GetFields<catalog::WriteBlock>(block));
     });
     return blocks;
   }
-  constexpr int kEnabled = 2;
+  constexpr int kUnknown = 0, kEnabled = 2;
   const bson::Document status = Run("admin", Command("serverStatus", 1).Finish());
-  if (client::NumberIn(ToDocument(Field(status, "repl")), "userWriteBlockMode") == kEnabled) {
-    blocks.emplace_back();
-  }
+  const auto mode =
+      bson::Optional(ToDocument(Field(status, "repl")), "userWriteBlockMode", bson::ToInteger);
+  if (mode == kUnknown)
+    Fail(Code::kExceededTimeLimit, "{} cannot say whether it blocks writes", set_.name);
+  if (mode == kEnabled) blocks.emplace_back();
   return blocks;
 }
 
 uint64_t Link::SetBlock(const catalog::WriteBlock& block) {
   bson::Builder command;
   bson::record::Put(command, "setWriteBlock", block);
-  return client::OperationTime(set_.is_underway ? Run("admin", command.Finish())
-                                                : SetBlockMode(*this, true, block.name));
+  return client::OperationTime(
+      set_.is_underway
+          ? Run("admin", command.Finish())
+          : SetBlockMode(*this, Command("global", true).Add("comment", block.name).Finish()));
 }
 
 void Link::LiftBlock(const std::string& name) {
   set_.is_underway ? Run("admin", Command("liftWriteBlock", name).Finish())
-                   : SetBlockMode(*this, false, name);
+                   : SetBlockMode(*this, Command("global", false).Finish());
 }
 
 std::vector<Link::PendingBlock> Link::PendingBlocks() {
   if (set_.is_underway) return {};
   bson::Builder list = Command("currentOp", 1);
-  list.Add("command.setUserWriteBlockMode", 1).Add("command.global", true);
-  list.Open("command.comment").Add("$gt", "").Close();
+  // While it writes its record it shows as an insert, with only the comment unchanged.
+  list.Open("command.comment").Add("$regex", "^[0-9a-fA-F]{24}-[0-9]+$").Close();
   const bson::Document reply = Run("admin", list.Finish());
   std::vector<PendingBlock> pending;
   for (const bson::Element& each : ToArray(Field(reply, "inprog"))) {
     const bson::View operation = ToDocument(each);
-    const bson::View command = ToDocument(Field(operation, "command"));
-    pending.push_back(
-        {std::string(ToString(Field(command, "comment"))), ToInteger(Field(operation, "opid"))});
+    const bson::Value name = ToDocument(Field(operation, "command"))["comment"];
+    if (!name.is(bson::Type::kString)) continue;
+    pending.push_back({std::string(name.AsString()), ToInteger(Field(operation, "opid"))});
   }
   return pending;
 }

@@ -71,6 +71,8 @@ class Link : public client::Client {
 
   // MongoDB has one block at most, of all its data and with no name.
   std::vector<catalog::WriteBlock> Blocks();
+  // MongoDB cannot tell while its global lock is held or awaited. That error may be retried.
+  std::vector<catalog::WriteBlock> BlocksNow();
   // Returns a cluster time after every write that the block has let through.
   uint64_t SetBlock(const catalog::WriteBlock& block);
   void LiftBlock(const std::string& name);

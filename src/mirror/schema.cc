@@ -1,6 +1,7 @@
 #include "mirror/schema.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "bson/fields.h"
 
@@ -21,6 +22,21 @@ std::string DatabaseOf(const std::string& ns) { return Namespace::Parse(ns).data
 
 bool IsUnfinishedOutput(const Set& set, std::string_view ns) {
   return set.IsUnfinishedOutput(Namespace::Parse(ns).collection);
+}
+
+bool IsBuilding(Link& link, const Namespace& ns) {
+  if (link.set().is_underway) {
+    const bson::Document reply = link.Run("admin", Command("listJobs", 1).Finish());
+    return std::ranges::any_of(ToArray(Field(reply, "jobs")), [&](const bson::Element& each) {
+      const bson::View job = ToDocument(each);
+      return ToString(Field(job, "kind")) == "index" && ToString(Field(job, "ns")) == ns.Full();
+    });
+  }
+  bool building = false;
+  link.ForEach(ns.database,
+               Command("listIndexes", ns.collection).Add("includeBuildUUIDs", true).Finish(),
+               [&](bson::View index) { building |= !index["buildUUID"].missing(); });
+  return building;
 }
 
 // Keeps `copies_` equal to the target's listing as it goes.
@@ -251,6 +267,10 @@ std::string DescribeUnequal(const Namespace& ns, std::string_view index) {
 
 Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const IndexRules& rules) {
   constexpr int kMostRounds = 4;  // Create, prepare, make unique, and find nothing left.
+  constexpr auto kBuildPoll = std::chrono::milliseconds(100);
+  // A build outlives the process that asked for it, and the source may have dropped its index
+  // since. In a shared collection it is a plain one, which would stay anyway.
+  while (!rules.shared && IsBuilding(target, ns)) std::this_thread::sleep_for(kBuildPoll);
   const Indexes originals = ListIndexes(source, ns, Finished::kInTheSet);
   for (int round = 0; round < kMostRounds; ++round) {
     const IndexSteps steps =

@@ -5,16 +5,18 @@ import json
 import random
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from bson import Binary, Code, Decimal128, Int64, MaxKey, MinKey, ObjectId, Timestamp
 from harness import TIMEOUT, underway, wait_until
+from job_tools import Job
 from locked_set import ROOT, key_flags, make_locked_set, root_uri
 from mirror_tools import BLOCKED, assert_equal, contents, documents, traffic
 from mongodb import MongoSet
 from refusals import refused
 
+WITH_FAIL_POINTS = ["--setParameter", "enableTestCommands=1"]
 LONG_AGO = datetime.datetime(2000, 1, 1)
 ODD_IDS = [
     *(MinKey(), None, float("nan"), float("-inf"), Int64(2**60), Decimal128("-0.5"), "", "é"),
@@ -481,6 +483,63 @@ def test_a_failed_finish_calls_off_a_block_that_mongodb_has_yet_to_set(
         mirror.exit_code()
         mirror.start().following()
     mirror.finish()
+    assert_equal(mirror)
+
+
+def test_a_failed_finish_waits_for_a_block_that_mongodb_is_recording(make_set, target, make_mirror):
+    source = make_set(1, WITH_FAIL_POINTS, kind=MongoSet)
+    command = source.client.admin.command
+    fill(source.client.shop.c, 10)
+    mirror = make_mirror(source, target).start().following()
+    point, record = "hangAfterCollectionInserts", "user_writes_critical_sections"
+    command("configureFailPoint", point, mode="alwaysOn", data={"collectionNS": f"config.{record}"})
+
+    def recording():
+        return command("currentOp", **{"command.insert": record})["inprog"]
+
+    with ThreadPoolExecutor(1) as pool:
+        finish = pool.submit(mirror.command, "finish", "--max-pause-seconds", 5, check=False)
+        wait_until(recording)
+        mirror.kill()
+        wait_until(lambda: finish.done() or all(each.get("killPending") for each in recording()))
+        command("configureFailPoint", point, mode="off")
+        assert "the source goes on" in finish.result().stderr
+    source.client.shop.c.insert_one({})
+
+
+@pytest.mark.parametrize("kind", ["mongodb", "underway"])
+def test_a_build_that_outlives_its_run_and_its_original_is_dropped(make_set, make_mirror, kind):
+    source = make_set(1, name="old")
+    if kind == "mongodb":
+        target = make_set(1, WITH_FAIL_POINTS, kind=MongoSet)
+    else:
+        target = make_set(1, name="new")
+    fill(source.client.shop.c, 3000)
+    mirror = make_mirror(source, target).start().following()
+    mirror.kill()
+    # As that run would have asked for it.
+    index = {"key": {"at": 1}, "name": "mistake", "expireAfterSeconds": 0}
+    admin, shop = target.client.admin, target.client.shop
+    with ThreadPoolExecutor(2) as pool:
+        if kind == "mongodb":
+            point = "hangAfterStartingIndexBuild"
+            admin.command("configureFailPoint", point, mode="alwaysOn")
+            pool.submit(shop.command, "createIndexes", "c", indexes=[index])
+            wait_until(lambda: "mistake" in shop.c.index_information())
+        else:
+            [block] = admin.command("listWriteBlocks")["cursor"]["firstBatch"]
+            comment = {"writeBlockPass": f"{block['name']}/{block['epoch']}"}
+            reply = shop.command(
+                "createIndexes", "c", indexes=[index], wait=False, docsPerSecond=1, comment=comment
+            )
+        finish = pool.submit(mirror.start().finish)
+        finished_early = wait([finish], timeout=3).done
+        if kind == "mongodb":
+            admin.command("configureFailPoint", point, mode="off")
+        else:
+            Job(target, reply["jobId"]).limit(0)
+        finish.result()
+    assert not finished_early
     assert_equal(mirror)
 
 
