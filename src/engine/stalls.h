@@ -9,6 +9,7 @@ namespace underway::engine {
 inline constexpr int kSlowedAtTables = 40;
 inline constexpr int kStoppedAtTables = 80;
 inline constexpr int kManyTables = kSlowedAtTables / 2;
+inline constexpr int kNearStallTables = kSlowedAtTables * 3 / 4;
 
 // For a family that has just been opened. The compaction that was running has been lost, and replay
 // must not wait for all of it. So if level 0 is high, only tables beyond it count. Returns whether.

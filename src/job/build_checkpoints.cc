@@ -35,6 +35,7 @@ void Builder::Save(const Edit& edit) {
 
 // Held runs stay in memory.
 void Builder::SaveAsItIs(const Edit& edit) {
+  head_start_.reset();
   std::string encoded = Record(edit);
   saver_.Wait();  // So that the last checkpoint's file is among the unnamed.
   if (!edit) flushed_mark_ = mark_;

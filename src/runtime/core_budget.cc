@@ -72,14 +72,16 @@ void CoreBudget::ObserveQueue(double pressure, Seconds elapsed) {
   share_ = std::clamp(share_ * std::exp2(doublings), kLeastShare, 1.0);
 }
 
+bool CoreBudget::JobMaySprint() const { return head_start_ || job_time_ < kSprint; }
+
 bool CoreBudget::JobSprints() const {
-  return job_time_ < kSprint && use(Priority::kJob) > kFloorInSprint;
+  return JobMaySprint() && use(Priority::kJob) > kFloorInSprint;
 }
 
 double CoreBudget::floor(Priority priority) const {
   if (priority == Priority::kUrgentUpkeep) return kUrgentFloor * cores_;
   if (priority == Priority::kJob) return kJobFloor * cores_;
-  if (hurried_)
+  if (accounts_[static_cast<size_t>(priority)].hurried)
     return (priority == Priority::kFlush ? kHurriedFlushFloor : kHurriedUpkeepFloor) * cores_;
   if (priority == Priority::kFlush && JobPauses(job_time_, use(Priority::kJob))) {
     return (kUpkeepFloor + kJobFloor) * cores_;
@@ -104,7 +106,7 @@ double CoreBudget::rate(Priority priority) const {
   const double left = spare - use(Priority::kUrgentUpkeep) - use(Priority::kFlush);
   if (priority == Priority::kJob) {
     // A flush makes room only once the job runs, so at first the job must not wait for that.
-    const double room = idling_ && job_time_ < kSprint ? left + use(Priority::kFlush) : left;
+    const double room = idling_ && JobMaySprint() ? left + use(Priority::kFlush) : left;
     return std::max((idling_ ? kIdlingLead : 1) * share_ * room, least);
   }
   return std::max(share_ * (left - headroom) - jobs_want, least);

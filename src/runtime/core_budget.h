@@ -37,8 +37,10 @@ class CoreBudget {
   // would come from those others, which may be members too.
   void SetRepaying(Priority priority, bool repaying) { of(priority).repaying = repaying; }
 
-  // Upkeep has fallen behind, so its floors are higher.
-  void SetHurried(bool hurried) { hurried_ = hurried; }
+  // It has fallen behind, so its floor is higher.
+  void SetHurried(Priority priority, bool hurried) { of(priority).hurried = hurried; }
+  // While a head start lasts, so does the job's sprint. See head_start.h.
+  void SetHeadStart(bool lasts) { head_start_ = lasts; }
   // Background work is in the idle class, on cores that are all the member's. There the kernel
   // finds the gaps between requests better than any rate does.
   void SetIdling(bool idling) { idling_ = idling; }
@@ -54,15 +56,17 @@ class CoreBudget {
     Seconds used{};  // Since ObserveUse.
     double use = 0;  // In cores, of late.
     bool repaying = false;
+    bool hurried = false;
   };
   Account& of(Priority priority) { return accounts_[static_cast<size_t>(priority)]; }
+  bool JobMaySprint() const;
   bool JobSprints() const;
   double use(Priority priority) const { return accounts_[static_cast<size_t>(priority)].use; }
 
   double cores_ = 1;
   std::array<Account, 4> accounts_;
   double requests_use_ = 0;
-  bool hurried_ = false;
+  bool head_start_ = false;
   bool idling_ = false;
   Seconds job_time_{};  // For which jobs have lately run.
   double share_ = 1;    // Of what requests leave.

@@ -43,12 +43,37 @@ Scheduler::Scheduler(std::function<Machine()> machine, std::function<Waits()> wa
 
 Scheduler::~Scheduler() = default;
 
-void Scheduler::HurryUpkeep() { hurried_until_ = Clock::now() + kHurry; }
+void Scheduler::HurryUpkeep(Behind behind) {
+  hurried_until_[static_cast<size_t>(behind)] = Clock::now() + kHurry;
+}
+
+bool Scheduler::hurried(Priority priority) const {
+  if (priority == Priority::kJob) return false;
+  const Clock::time_point now = Clock::now();
+  const auto is = [&](Behind behind) {
+    return now < hurried_until_[static_cast<size_t>(behind)].load();
+  };
+  if (is(Behind::kNearStall)) return true;
+  if (head_start_.Lasts(now)) return priority == Priority::kFlush && is(Behind::kFlushes);
+  return is(Behind::kFlushes) || is(Behind::kCompactions);
+}
+
+std::shared_ptr<void> Scheduler::GiveHeadStart() {
+  {
+    const std::lock_guard lock(mutex_);
+    head_start_.Begin(Clock::now());
+  }
+  return {nullptr, [this](void* /*nothing*/) {
+            const std::lock_guard lock(mutex_);
+            head_start_.End(Clock::now());
+          }};
+}
 
 void Scheduler::ShareFloors() {
-  policy_.cores().SetHurried(upkeep_hurried());
+  policy_.cores().SetHeadStart(head_start_.Lasts(Clock::now()));
   policy_.cores().SetIdling(owns_busy_cores_ && idle_class_->entered());
   for (const Priority priority : kPriorities) {
+    policy_.cores().SetHurried(priority, hurried(priority));
     idle_class_->SetFloor(priority, policy_.cores().floor(priority));
     policy_.cores().SetRepaying(priority, idle_class_->repaying(priority));
   }
@@ -58,7 +83,7 @@ Deadline Scheduler::ChargeCore(Priority priority, Seconds used) {
   const std::lock_guard lock(mutex_);
   const Clock::time_point now = Clock::now();
   Observe(now);
-  if (priority != Priority::kJob && upkeep_hurried() && !idle_class_->repaying(priority)) {
+  if (hurried(priority) && !idle_class_->repaying(priority)) {
     priority = Priority::kUrgentUpkeep;
   }
   return policy_.ChargeCore(priority, now, used);
@@ -68,7 +93,7 @@ Deadline Scheduler::ChargeDisk(Priority priority, Direction direction, DiskUse u
                                Clock::duration waited) {
   const std::lock_guard lock(mutex_);
   const Clock::time_point now = Clock::now();
-  const bool exempt = priority != Priority::kJob && upkeep_hurried();
+  const bool exempt = hurried(priority);
   const Deadline until = policy_.ChargeDisk(priority, direction, now, use, waited, exempt);
   Observe(now);
   return until;

@@ -10,6 +10,7 @@
 #include <memory>
 #include <mutex>
 
+#include "runtime/head_start.h"
 #include "runtime/policy.h"
 
 namespace underway::runtime {
@@ -19,6 +20,13 @@ class IdleClass;
 
 // Those that this process's metrics have recorded.
 Waits RecordedWaits();
+
+// How upkeep has fallen behind the writes, and so how much of it may wait for a head start to end.
+enum class Behind {
+  kCompactions,  // All of it may.
+  kFlushes,      // All but flushes may.
+  kNearStall,    // None may.
+};
 
 class Scheduler {
  public:
@@ -33,8 +41,11 @@ class Scheduler {
 
   // Upkeep is falling behind the writes. For some seconds all of it is urgent, and passes the
   // disk's limit.
-  void HurryUpkeep();
-  bool upkeep_hurried() const { return Clock::now() < hurried_until_.load(); }
+  void HurryUpkeep(Behind behind);
+  bool hurried(Priority priority) const;
+  // For a build that should end within seconds. It lasts no longer than the result, which must not
+  // outlive the scheduler.
+  [[nodiscard]] std::shared_ptr<void> GiveHeadStart();
 
   // This member keeps its cores busy, and nothing else does. See placement.h.
   void SetOwnsBusyCores(bool owns) { owns_busy_cores_ = owns; }
@@ -59,7 +70,7 @@ class Scheduler {
   const std::function<Machine()> read_machine_;
   const Machine machine_ = read_machine_();
   const std::function<Waits()> waits_;
-  std::atomic<Deadline> hurried_until_;
+  std::array<std::atomic<Deadline>, 3> hurried_until_;  // By Behind.
   std::atomic<bool> owns_busy_cores_ = false;
   std::array<std::atomic<double>, 2> disk_rates_ = {kUnlimited, kUnlimited};
   std::array<std::atomic<size_t>, 2> transfer_bytes_ = {kTransferBytes, kTransferBytes};
@@ -69,6 +80,7 @@ class Scheduler {
   const std::unique_ptr<IdleClass> idle_class_;
 
   std::mutex mutex_;
+  HeadStart head_start_;
   Policy policy_;
   Clock::time_point use_read_at_ = Clock::now();
   Clock::time_point waits_read_at_ = use_read_at_;

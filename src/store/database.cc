@@ -268,7 +268,8 @@ void Database::StartCompactors(int threads) {
 
 void Database::Postpone(uint64_t compaction_bytes) {
   postponer_.Delay(compaction_bytes, [this] {
-    return !open_ || stopped_ || scheduler_->upkeep_hurried() || WritesAreSlowed();
+    return !open_ || stopped_ || scheduler_->hurried(runtime::Priority::kUpkeep) ||
+           WritesAreSlowed();
   });
 }
 
@@ -283,7 +284,7 @@ void Database::WatchStalls() {
   std::erase_if(excused_, [this](auto* handle) { return engine::EndExcuse(*db_, handle); });
   if (excused_.empty() && !WritesAreSlowed()) return;
   // Slowed writes end few flushes, and the lag of apply makes the scheduler hold upkeep back.
-  scheduler_->HurryUpkeep();
+  scheduler_->HurryUpkeep(runtime::Behind::kNearStall);
   for (rocksdb::ColumnFamilyHandle* handle : handles_) engine::ScheduleDueCompactions(*db_, handle);
 }
 
@@ -309,7 +310,9 @@ void Database::OnTablesChanged(rocksdb::ColumnFamilyHandle* family) {
     db_->GetIntProperty(family, rocksdb::DB::Properties::kEstimateTableReadersMem, &bytes);
     key_filters_->SetRoom(bytes < most_filter_bytes_);
   }
-  if (engine::CountTables(*db_, family, 0) >= engine::kManyTables) scheduler_->HurryUpkeep();
+  const int tables = engine::CountTables(*db_, family, 0);
+  if (tables >= engine::kManyTables) scheduler_->HurryUpkeep(runtime::Behind::kCompactions);
+  if (tables >= engine::kNearStallTables) scheduler_->HurryUpkeep(runtime::Behind::kNearStall);
 }
 
 bool Database::AwaitsLevel0(rocksdb::ColumnFamilyHandle* family) const {
@@ -504,7 +507,9 @@ void Database::FlushIfFull() {
   if (unflushed_bytes_ < flush_bytes_ || layer_) return;
   StartFlush();
   const std::lock_guard lock(mutex_);
-  if (flushing_.size() > 1) scheduler_->HurryUpkeep();  // A memtable has filled during a flush.
+  // A memtable has filled during a flush.
+  if (flushing_.size() > 1) scheduler_->HurryUpkeep(runtime::Behind::kFlushes);
+  if (flushing_.size() >= kMemtablesToPace) scheduler_->HurryUpkeep(runtime::Behind::kNearStall);
 }
 
 // The next memtable takes at least as long to fill as the oldest has waited for its flush.

@@ -106,6 +106,16 @@ TEST_F(CorePolicyTest, AShortJobComesBeforeAFlushButASeriesOfThemDoesNot) {
   EXPECT_GT(Run(1s, 1, 4).jobs, 0.85);
 }
 
+TEST_F(CorePolicyTest, AJobComesBeforeAFlushForAllOfItsHeadStart) {
+  upkeep_ = Priority::kFlush;
+  requests_ = 3;
+  policy_.cores().SetHeadStart(true);
+  Run(5s, 1, 4);
+  EXPECT_GT(Run(1s, 1, 4).jobs, 0.85);
+  policy_.cores().SetHeadStart(false);
+  EXPECT_NEAR(Run(1s, 1, 4).upkeep, 0.5, 0.05);
+}
+
 TEST_F(CorePolicyTest, AFlushGetsTheShareOfAJobThatWaits) {
   upkeep_ = Priority::kFlush;
   requests_ = 2.5;

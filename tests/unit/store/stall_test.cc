@@ -155,14 +155,20 @@ class StoppedWritesTest : public StoreTest {
   // Until `compactions_` is reset.
   void StopWrites() {
     compactions_.emplace();
-    for (int i = 0; i < 100; ++i) {  // They overlap, so they pile up in level 0.
+    PileUp(100);
+    ASSERT_TRUE(store().statistics().writes_slowed);
+  }
+
+  void PileUp(int tables) {
+    for (int i = 0; i < tables; ++i) {  // They overlap, so they pile up in level 0.
       TableWriter table(store(), target_);
       table.Add("\3same", "");
       table.Finish();
       store().Ingest({&table, 1});
     }
-    ASSERT_TRUE(store().statistics().writes_slowed);
   }
+
+  bool UpkeepIsHurried() const { return options_.scheduler->hurried(runtime::Priority::kUpkeep); }
 
   const Options options_{.directory = path()};
   Prefix target_;
@@ -199,7 +205,17 @@ TEST_F(StoppedWritesTest, AfterARestartTheyDoNotWaitForTheCompaction) {
 TEST_F(StoppedWritesTest, UpkeepStaysHurriedThoughNoFlushEnds) {
   StopWrites();
   std::this_thread::sleep_for(std::chrono::seconds(11));  // One call of HurryUpkeep lasts ten.
-  EXPECT_TRUE(options_.scheduler->upkeep_hurried());
+  EXPECT_TRUE(UpkeepIsHurried());
+}
+
+TEST_F(StoppedWritesTest, AHeadStartHoldsUpkeepBackOnlyUntilAStallIsNear) {
+  compactions_.emplace();
+  while (!UpkeepIsHurried()) PileUp(1);
+  const auto head_start = options_.scheduler->GiveHeadStart();
+  EXPECT_FALSE(UpkeepIsHurried());
+  PileUp(10);
+  EXPECT_TRUE(UpkeepIsHurried());
+  EXPECT_FALSE(store().statistics().writes_slowed);
 }
 
 }  // namespace
