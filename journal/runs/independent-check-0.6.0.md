@@ -1,20 +1,61 @@
 # The independent check of 0.6.0
 
 This check was model-run, by a model that wrote none of the product. [The earlier checks](independent-check.md) explain the method. Every run used the unchanged release
-binary, as separate processes on four cores of one busy machine.
+binary, as separate processes on four to eight cores of one busy machine.
 
 ## The final source
 
-These runs are of `88be2b1a`.
+The hour of the fault suite and the third load have no verdict yet.
+
+## The third load and its checker
+
+Another model, which also wrote none of the product, built this load from the one that checked 0.5.2. It shares no code with the fault suite, and is not in the repository.
+It has the faults of [the second load](#the-second-load-and-its-checker), and every member has its own disk, whose unsynced data a reboot drops. It also removes and adds members,
+strikes members again while they recover, and waits with a fifth of its faults or more until a job is in a chosen phase.
+
+| Promise | Clients | The record must show | Planted in the record, and caught |
+|---|---|---|---|
+| P1 | One writer for each firm's invoices. Three that contend for two collated `_id`s in every spelling, and resend until answered | Every acknowledged write is in the final state. The order of commits follows the clients' clock. Each token that was pushed is taken out once | A lost write; a lost token |
+| P2 | Filters, hints, cursors and transactions during jobs. One writer patches documents of 80 KB, renames its collection, and plants the first array or null that an index has met | Each firm's part of an answer is a state that its writer asked for. A direct read is exactly the state of all firms at its `operationTime`. Text, collated and `distinct` queries match a model | A missing row, in each of the three |
+| P3 | Leader, follower, session and snapshot reads | A leader read has all that was acknowledged. A session sees its writes and never goes back | A stale read; a session that goes back |
+| P4 | Unique builds over standing and racing duplicates. `validate` and `dbHash` | No key has two holders, every index is valid, and members agree at one position | A duplicate |
+| P5, P8 | Builds, replacements and migrations, which are paused and aborted at random | Progress does not fall, except after a reboot, a long absence or another disk. Jobs end. No fault of a minority stops writes for 6 s | Progress that falls |
+| P6 | A client with no cluster time asks a random member about ten times a second | An answer has every write that was acknowledged before that member started | An answer from an empty store |
+| P10 | One stream that the driver resumes, and one that keeps moving between members | Both give the same events. Each entry gives its writer's next state, with one event for each change | A missing event; a repeated one |
+| P11 | An archiver that is killed at random. Restores aim at 1 to 2 ms after a write's reply or before its start | The restored state lies within the clients' bounds, to 1 ms. Its unfinished jobs end, and its indexes are then valid | A restore that is 0.1 s early; one that is late |
+| P12 | Mirrors of a database or a firm to a second set and back, under writes, jobs, `$out`s and renames. `run`, `finish` and the second set's leader are killed | Equal bytes and indexes, every acknowledged write once, and no write on the old side afterwards | A lost write; a doubled one |
+
+These runs came before the last fixes, and none found a violation. The builds and migrations are those of the invoices. Turns in place count each member's.
+
+| Third load | Source | Seconds | Requests | Faults | Builds; migrations | Turns in place | Events in each stream | Restores | Mirrors |
+|---|---|---|---|---|---|---|---|---|---|
+| 5 members | `88be2b1a` | 70 | 20,361 | 9 | 9; 7 | | 95,485 | 3 | 14 |
+| 3, little room | `88be2b1a` | 420 | 163,265 | 68 | 18; 20 | 44 | 729,298 | 21 | |
+| 3 | `88be2b1a` | 150 | 84,583 | 27 | 25; 32 | | 195,625 | | |
+| 5 | `a139f60b` | 300 | 135,303 | 50 | 49; 36 | 1 | 343,575 | 15 | 50 |
+| 3, a collection of 330 MB | `a139f60b` | 420 | 99,610 | 58 | 42; 13 | 6 | 505,860 | | |
+| 3, little room, 16 MiB of cache | `a139f60b` | 420 | 129,178 | 71 | 22; 32 | 76 | 420,621 | 25 | |
+| The same | `97c69cd2` | 420 | 103,475 | 65 | 15; 59 | 10 | 298,646 | 22 | |
+| 7, 4 MiB of log | `97c69cd2` | 420 | 82,894 | 59 | 56; 32 | 1 | 266,394 | 20 | 40 |
+
+In the sixth run one client gave up, by a bug of the load. It kept resending, under the same `txnNumber`, a write that a full disk had refused, and rightly kept getting the first reply.
+The seventh run repeats it with that mended, and the same seed. In the first two runs, five more restores were refused as out of the archive's range, which P11 allows.
+
+On `97c69cd2`, 16,100 random wide `$or`s in `$expr`, over values of 13 kinds, selected the same documents as their branches did in a `$project`, with indexes and without.
+
+The fault suite passed 45 minutes on `88be2b1a`, with five members, `--transfers` and seed 9201. It had 1,095 faults, 195,927 writes, 337,705 reads, 1,047 jobs, 811,848 events and 119 restores.
+
+## The hour that was cut off
+
+These runs are of `88be2b1a`, which was then taken for the final source.
 
 | Second load | Seconds | Requests | Faults | Builds; migrations | Events in each stream | Restores | Mirrors | Violations |
 |---|---|---|---|---|---|---|---|---|
 | 5 members, own disks | 720 | 176,593 | 119 | 70; 11 | 237,589 | 27 | 86 | 0 |
 
-The hour of the fault suite has no verdict yet.
-
 **The first attempt at the hour ended after 7 minutes and 87 faults, by a bug of the suite.** To strike a copy's donor, it read the donor's address from the receiver's log, and matched the
 status note "copying the store of another member" instead. The checker reported only that the run was unfinished. The pattern now matches only the line that names the donor, and the hour began again with the same seed.
+**That second attempt was cut off with its machine, and has no verdict.** The second load's scripts were lost with it.
 
 ## The second load and its checker
 
@@ -79,5 +120,4 @@ The guard of `9fe93f51` caught all three, but was less strict than the test befo
 
 ## Not covered
 
-Wrong clocks, authentication and TLS, drivers other than PyMongo, MongoDB as a mirror's end, kills of a mirror's target, damaged files, `member force`, separate machines, and collections of over 300 MB.
-The second load changes no membership, and does not require that an answer shows one moment across firms. The fault suite does both.
+Wrong clocks, authentication and TLS, drivers other than PyMongo, MongoDB as a mirror's end, damaged files, `member force`, separate machines, and collections of over 330 MB.
