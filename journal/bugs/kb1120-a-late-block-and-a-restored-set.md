@@ -31,3 +31,5 @@ The mirror now waits for a collection's builds in the target before it compares 
 
 While the command writes its record, `currentOp` shows it as an insert, which the filter missed. `serverStatus` then gives the mode 0, for unknown, which was read as no block.
 The filter now goes by the comment alone, and an unknown mode is asked for again.
+
+A request that is still on its way to either kind of source cannot be seen or called off. A `run` that lives lifts such a block itself. If it has died, nothing does: that is KB1091, which is open.

@@ -1,7 +1,10 @@
-"""Mirrors of several databases."""
+"""The write blocks and the pause of mirrors."""
 
+import threading
+
+from harness import wait_until
 from known_bugs import known_bug
-from mirror_tools import BLOCKED
+from mirror_tools import BLOCKED, watched_mirror
 from mongodb import MongoSet
 
 
@@ -15,3 +18,42 @@ def test_the_return_of_one_database_leaves_another_that_moved_blocked(make_set, 
     make_mirror(new, old, "--db", "returns").start().following().finish()
     reply = old.client.stays.command("insert", "c", documents=[{}])
     assert [error["code"] for error in reply.get("writeErrors", [])] == [BLOCKED]
+
+
+@known_bug("KB1090", "views have no events, so the pause lists every database")
+def test_the_pause_has_no_request_for_each_database(make_set, make_mirror):
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    names = {f"firm{number}" for number in range(20)}
+    for name in names:
+        source.client[name].c.insert_one({})
+    in_pause = []
+
+    def before(command):
+        if in_pause or "setWriteBlock" in command:
+            in_pause.append(command["$db"])
+
+    with watched_mirror(make_mirror, source, target, before) as mirror:
+        mirror.finish()
+    assert not names <= set(in_pause)
+
+
+@known_bug("KB1091", "only the run that sent a late block knows of it")
+def test_abort_lifts_a_block_that_arrived_after_its_finish_had_failed(make_set, make_mirror):
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    source.client.shop.c.insert_one({})
+    failed = threading.Event()
+
+    def before(command):
+        if "setWriteBlock" in command:
+            mirror.kill()
+            failed.wait()
+
+    def blocks():
+        return source.client.admin.command("listWriteBlocks")["cursor"]["firstBatch"]
+
+    with watched_mirror(make_mirror, source, target, before) as mirror:
+        mirror.command("finish", "--max-pause-seconds", 5, check=False)
+        failed.set()
+        wait_until(blocks)
+        mirror.command("abort")
+    assert not blocks()

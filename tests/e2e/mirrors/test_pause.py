@@ -1,29 +1,10 @@
 """What a mirror does while `finish` has stopped the source's writes."""
 
-import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
-import bson
 import pytest
 from harness import wait_until
-from mirror_tools import BLOCKED, assert_equal
-from relay import relay
-
-BODY_OFFSET = 21
-
-
-@contextlib.contextmanager
-def watched_mirror(make_mirror, source, target, before, *flags):
-    """A mirror that follows. Each of its commands to the source waits for `before(command)`."""
-
-    def answer(request, forward):
-        before(next(bson.decode_iter(request[BODY_OFFSET:])))
-        return forward(request)
-
-    with relay(source.members[0], answer) as address:
-        uris = (f"mongodb://{address}/?directConnection=true", target.uri)
-        with contextlib.closing(make_mirror(source, target, *flags, uris=uris)) as mirror:
-            yield mirror.start().following()
+from mirror_tools import BLOCKED, assert_equal, watched_mirror
 
 
 def test_the_pause_lists_the_indexes_only_of_redefined_collections(make_set, make_mirror):

@@ -8,12 +8,14 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from bson import CodecOptions
+from bson import CodecOptions, decode_iter
 from bson.raw_bson import RawBSONDocument
 from harness import BINARY, SANITIZER_REPORT, TIMEOUT, underway, wait_until
 from pymongo.errors import ConnectionFailure, OperationFailure
+from relay import relay
 
 BLOCKED = 371
+BODY_OFFSET = 21
 
 
 class Mirror:
@@ -87,6 +89,20 @@ class Mirror:
             process.wait()
         print(self.log())
         assert not SANITIZER_REPORT.search(self.log())
+
+
+@contextlib.contextmanager
+def watched_mirror(make_mirror, source, target, before, *flags):
+    """A mirror that follows. Each of its commands to the source waits for `before(command)`."""
+
+    def answer(request, forward):
+        before(next(decode_iter(request[BODY_OFFSET:])))
+        return forward(request)
+
+    with relay(source.members[0], answer) as address:
+        uris = (f"mongodb://{address}/?directConnection=true", target.uri)
+        with contextlib.closing(make_mirror(source, target, *flags, uris=uris)) as mirror:
+            yield mirror.start().following()
 
 
 def documents(collection, where=None):
