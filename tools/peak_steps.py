@@ -70,7 +70,7 @@ class Steps:
             "--warm-up": WARM_UP_SECONDS,
             "--seconds": self.seconds(step),
             "--job": JOBS.get(step, "none"),
-            "--after": {"kill": 15, "migrate": 10}.get(step, 0),
+            "--after": {"kill": 15, "migrate": 10, "unique": 10}.get(step, 0),
             "--sessions": 1024,
         }
         if options.multiplex:

@@ -40,6 +40,44 @@ passed both before the build and in its first 1.1 s. In three others it was pass
 
 Writes are slowed only at 40 tables. So **the next thing to try is a higher mark while a job runs**, such as 30. It would not reach the goal: the quickest unique build took 2.7 s.
 
+## A head start for short builds
+
+Commit `5998bce2` has a switch that each build reads, so variants took turns on one set. Each applies to a job's first 8 s. Three fresh sets ran on each of two machines, with every answer
+checked but no final audit. Every build was unique.
+
+| Variant | First machine, s until live | Second machine, s until live | Its write p99, ms | Its worst second's write p99 in the 3 s afterwards, ms |
+|---|---|---|---|---|
+| Unchanged | 2.7; 2.1; 2.6; 4.2; 3.5; 2.2 | 9.7; 21.4; 16.2; 12.0; 12.1; 17.0 | 373; 248; 303; 369; 252; 745 | 508; 137; 729; 496; 623; 1,507 |
+| Level 0 hurries upkeep at 30 tables | 1.6; 2.6; 2.0; 2.2; 1.8; 2.4 | 18.3; 5.2; 5.8; 13.0; 6.0; 18.4 | 532; 162; 209; 58; 303; 1,819 | 860; 696; 598; 258; 795; 2,032 |
+| **Also the sprint lasts, and a full memtable hurries only flushes** | 2.5; 1.8; 2.3; 2.4; 3.5; 1.7 | 5.2; 4.5; 3.5; 5.5; 7.3 | 229; 61; 108; 186; 356 | 852; 254; 688; 860; 967 |
+| Also the job's rate ignores what upkeep uses | 2.3; 2.0; 2.1; 2.3; 2.3; 2.2 | 7.2; 5.8; 3.5; 3.2; 7.8 | 274; 79; 41; 48; 614 | 688; 680; 260; 664; 1,278 |
+| That last change alone | 2.6; 2.7; 3.8; 3.8; 2.6; 4.3 | Not run | | |
+
+The first machine ran at 360,000 a second, with 4 s before each build and no flat-out step. Upkeep seldom fell behind, so it shows little. The second ran a flat-out step, and then at 77% of that
+peak, which was 361,000 to 384,000, with 8 s before each build. Its host withheld up to 1.1 cores. Two of its sets ran out of time before their last build.
+
+**The higher mark alone is not enough.** In each of its three slow builds, a memtable filled during a flush, which hurried all upkeep anyway. A slow build also falls off a cliff. Once a scan or a drain
+outlasts its round of 3 s, the build needs checkpoints, and so waits for flushes. All builds of over 10 s had one, and no quicker build did.
+
+The third variant became `b0e12d31`, with these limits added for safety:
+
+- Only a build that expects to need no checkpoint gets a head start, and it ends at the first checkpoint or after 8 s. Migrations and long builds are scheduled as before.
+- The next head start begins only after a rest of 1.5 times the last.
+- All upkeep is hurried regardless at 30 tables, at three full memtables, and while writes are slowed.
+
+That change then took turns with its parent, on fresh sets, at 75% of each set's peak but at least 360,000. Each set ran a flat-out step and two unique builds, with 5 s before each and no audit.
+
+| Source | Peak; rate, thousands | Host wait, s | Live after, s | Read p99, ms | Write p99, ms |
+|---|---|--:|---|---|---|
+| Before | 490; 368 | 1 | 9.1; 6.2 | 29; 18 | 56; 150 |
+| With a head start | Unknown | 43 | **Ran out of its 105 s** | | |
+| Before | 354; 360 | 18 | 13.9; 8.9 | 844; 16 | 1,851; 56 |
+| With a head start | 512; 384 | 1 | 5.4; 4.9 | 38; 22 | 225; 360 |
+| Before | 501; 376 | 3 | 8.5; 12.6 | 17; 31 | 69; 270 |
+| With a head start | 459; 360 | 3 | 3.3; 4.3 | 18; 16 | 35; 60 |
+
+The second set's output was lost in a pipe's buffer, so its cause is unknown. The host was busiest then, and the next set's peak was below the rate offered.
+
 ## History stops segments from being recycled
 
 One member loaded 2 million invoices with `--log-retention-mb 128`, while a script noted each segment's inode. With the history, 119 segments used 114 files. Without it they used 17, 20 and 24, in three runs.
