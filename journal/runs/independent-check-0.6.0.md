@@ -5,7 +5,13 @@ binary, as separate processes on four to eight cores of one busy machine.
 
 ## The final source
 
-The hour of the fault suite and the third load have no verdict yet.
+These runs are of `b0e12d31`.
+
+| Third load | Seconds | Requests | Faults | Builds; migrations | Turns in place | Events in each stream | Restores | Mirrors | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 5 members | 720 | 281,534 | 126 | 83; 52 | 0 | 713,732 | 32 | 104 | 0 |
+
+The hour of the fault suite has no verdict yet.
 
 ## The third load and its checker
 
