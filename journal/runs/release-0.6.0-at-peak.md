@@ -3,7 +3,7 @@
 Unless noted, five members of 4 cores on a 32-core EPYC held 4 million invoices in memory, at 360,000 operations a second.
 [The manual](../../docs/performance.md#a-build-at-peak) has the command and the medians.
 
-## Every build
+## Builds before the head start
 
 Source `b56417d9`. Each set ran a flat-out step, and then these builds from left to right. Cells give seconds until live, and read and write p99 in ms.
 
@@ -12,6 +12,8 @@ Source `b56417d9`. Each set ran a flat-out step, and then these builds from left
 | 1 | 1.7; 11; 30 | 3.8; 20; 52 | 2.7; 9; 23 | 10.6; 19; 108 | 2.7; 12; 32 | 9.9; 17; 64 |
 | 2 | 3.6; 22; 54 | 8.2; 43; 213 | 7.4; 16; 48 | 6.6; 25; 475 | 2.9; 13; 44 | 10.1; 11; 92 |
 | 3 | 1.5; 9; 33 | 3.4; 39; 79 | 2.3; 11; 28 | 9.9; 13; 50 | 3.6; 10; 40 | 10.2; 20; 108 |
+
+In turn with them, three plain builds on 0.5.2 took 5.9, 21 and 49 s, with a read p99 of 19 to 754 ms and a write p99 of 492 to 3,900. The quickest had an election.
 
 ## Why some builds take three times as long
 
@@ -77,6 +79,36 @@ That change then took turns with its parent, on fresh sets, at 75% of each set's
 | With a head start | 459; 360 | 3 | 3.3; 4.3 | 18; 16 | 35; 60 |
 
 The second set's output was lost in a pipe's buffer, so its cause is unknown. The host was busiest then, and the next set's peak was below the rate offered.
+
+## Every build on the final source
+
+Source `b0e12d31` took turns with its parent, at 360,000 a second. Traffic now goes on for 10 s after a unique build, and that period's write p99 is in brackets. Otherwise the cells are as in
+the first table. The parent's sets had no audit.
+
+| Source; peak, thousands | Plain | Unique | Plain | Unique | Plain | Unique |
+|---|---|---|---|---|---|---|
+| Final; 437 | 1.6; 24; 29 | 3.1; 12; 29 (430) | 2.3; 18; 46 | 3.2; 14; 53 (754) | 2.4; 15; 40 | 8.3; 28; 130 (631) |
+| Parent; 469 | 3.3; 8; 32 | 5.2; 18; 258 (754) | 3.7; 8; 54 | 2.6; 24; 87 (901) | | |
+| Final; 511 | 1.6; 24; 40 | 3.2; 11; 32 (844) | 1.9; 7; 34 | 2.2; 8; 34 (89) | 1.6; 7; 38 | 4.1; 21; 86 (598) |
+| Parent; 542 | 1.3; 9; 33 | 2.6; 13; 35 (58) | 2.8; 6; 37 | 2.4; 9; 25 (93) | | |
+| Final; 527 | 1.4; 9; 34 | 4.3; 14; 47 (504) | 2.3; 15; 23 | 2.3; 14; 34 (145) | 1.7; 8; 21 | 3.6; 8; 48 (401) |
+| Parent; 494 | 1.5; 10; 28 | 3.0; 15; 38 (795) | 3.0; 9; 28 | 2.4; 20; 40 (242) | | |
+
+**Here the head start showed no gain for unique builds.** Over the first four columns their median was 3.1 s, against the parent's 2.6. Plain builds took 1.7 s against 2.9, within the parent's range, and their
+read p99 was worse: 16 ms against 9. So the fall from the first table's 9.9 s is not the change's doing. The parent simply had no slow build in these runs, and we do not know whether the machine or the changed steps
+caused that. The head start helped on the two machines of four where the unchanged source was slow.
+
+**Writes fall behind after a unique build, with either source.** Earlier runs ended with the build, and so hid this.
+
+These ran once each, on the same machine, to look for harm:
+
+| Case | Result |
+|---|---|
+| Plain builds back to back for 25 s | Ten builds took 1.1 to 3.0 s, but one 8.8. Read and write p99 were 10 and 38 ms, and the longest pause was 25 ms |
+| The same with a cache of 0.5 GB, 2 million invoices and 240,000 a second | 25 builds, with p99 of 1.8 and 8.3 ms. The parent made 26, with 1.7 and 7.9 |
+| A unique build at 520,000 a second, which is the peak | Live after 9.0 s. The set served 482,000, with p99 of 0.9 and 1.7 s, and a longest pause of 15 ms |
+
+Each set of either source logged 24 to 40 warnings of slowed writes, however long it ran. The first was always about three full memtables.
 
 ## History stops segments from being recycled
 
