@@ -31,6 +31,51 @@ Kills went on meanwhile, so each one left no majority.
 To test the checker, a rehearsal restored 50 ms late, restored 50 ms early, and dropped one event. It reported all three.
 The restored members were checked for their documents only, and stopped before their own builds and migration had ended.
 
+## The day on the final source
+
+This ran once, on `b0e12d31`, and took 30 minutes. Every check passed, and every command succeeded at its first try. The source had 6 cores, and the client 8. The restores went to memory.
+
+| Step | Seconds | Result |
+|---|--:|---|
+| Mirror: the copy, killed once | 331 | The source's 1,341,768 answers were right |
+| Mirror: the comparison and the finish | 157 | Writes paused for 0.27 s, and the source then refused 434, as it must. The sums of 50,000,332 documents agreed |
+| Start the stream and the traffic, and take the archive's base of 6.2 GiB | 161 | The first donor was killed, so the base was taken again from another |
+| An index | 43 | The leader was killed in its scan |
+| A unique index | 14 | |
+| Replace a member | 77 | |
+| Migrate, until the command returned | 448 | Members waited for their turns, for lack of disk space. A majority was done after about 315 s |
+| Restore to the middle of the migration | 16 | It matched 924,133 events and 15,628 transactions |
+| Lose the leader's zone | 120 | Its two members served again 2.9 s after they were started |
+| Restore to a time in that loss | 11 | It matched 1,592,389 events and 21,629 transactions |
+| Audit every member | 193 | All five had 50,001,387 documents, the right totals and four valid indexes |
+| `index verify` | 169 | All five agreed |
+
+| Over the day | |
+|---|---|
+| Kills besides the zone's; of the leader; of a process that was not yet or no longer in the set | 36; 22; 2 |
+| The set's answers checked; wrong; failed; retried | 10,029,605; 0; 0; 5,021 |
+| Events; out of order or not following from the last | 1,716,664; 0 |
+| Transactions; lost, halved or unacknowledged | 22,531; 0 |
+| The stream's worst lag, which began 6 s into the loss of the zone | **23 s** |
+| Oldest checkpoint as a job advanced | 4.9 s |
+| Longest time from a restart until `percent` rose again | 5.2 s |
+| Longest time from a restart until a member served | 8.2 s, during the mirror's copy |
+| Peak memory of a member | 1,786 MiB |
+
+| At 12,000 operations a second, with kills | Read and write p99 of the median ten seconds, ms | Longest pause in writes, s |
+|---|---|--:|
+| During the archive's base | 36 and 42 | 0.59 |
+| The builds | 35 and 38 | 0.07 |
+| The replacement | 23 and 26 | 0.45 |
+| The migration | 23 and 47 | 0.90 |
+| The lost zone | 82 and 110 | **9.9** |
+
+Cutting off the zone paused writes for 1.2 s. Three kills then each left two members of five, for 6.9, 10.8 and 4.0 s until the killed one served. Writes paused for 5.6, 9.9 and 2.5 s.
+The day has no period without a job or a copy, so it gives no normal p99.
+
+No member logged an error. RocksDB slowed one member's writes once, during the mirror's copy.
+One leader showed a `checkpointAgeSeconds` of 73 when it was killed. It had finished its work and was waiting for its turn to switch, and it was done 4 s after its restart.
+
 ## Days before the final source
 
 Three days were run, but **their raw records were lost** before they were committed, and so was the table that compared them. Only these figures survive, from one day on `b56417d9`.
