@@ -43,9 +43,12 @@ def connect(port: int) -> Collection[Record]:
 
 
 def through_kills(request: Callable[[], T]) -> T:
-    for _ in range(10):
+    """A restarted member refuses requests at once, until it has replayed its log."""
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
         with contextlib.suppress(ConnectionFailure):
             return request()
+        time.sleep(0.05)
     return request()
 
 
