@@ -10,6 +10,8 @@ These runs are of `b0e12d31`.
 | Third load | Seconds | Requests | Faults | Builds; migrations | Turns in place | Events in each stream | Restores | Mirrors | Violations |
 |---|---|---|---|---|---|---|---|---|---|
 | 5 members | 720 | 281,534 | 126 | 83; 52 | 0 | 713,732 | 32 | 104 | 0 |
+| 3, little room | 480 | 316,013 | 84 | 23; 27 | 52 | 742,922 | 24 | 0 | 0 |
+| 7, 16 MiB of cache, 4 MiB of log | 480 | 95,896 | 70 | 61; 45 | 0 | 309,250 | 20 | 58 | 0 |
 
 The hour of the fault suite has no verdict yet.
 
