@@ -45,8 +45,23 @@ A job works at idle priority, so other programs may have starved it. Or a part o
 
 Does the merge slow down like that on a quiet machine? Ours was not going to be quiet. The machine that held MongoDB for [the user's day](users-day.md) is idle after the mirror, and has room for 600 million.
 
+These runs were on `b0e12d31`, with 6 cores and 24 GiB that nothing else used. Each build had three kills.
+
+| | 60 million | 600 million |
+|---|---|---|
+| Load, s | 83 | **1,156** |
+| Build, s | 24.7 | 82 |
+| Its scan, s | 10.2 | 50 |
+| Its merge, s | 4.6 | 29 |
+| Its restarts, s | 9.8 | 3.4 |
+| Peak memory, MiB | 1,691 | 1,988 |
+
+The merge did not slow down: the member used 3.4 to 4.9 cores throughout it. So starvation is the likelier cause, though a fault that begins above 600 million is not ruled out. We changed nothing in the product.
+The p99 of a batch of writes went from 36 ms to 47 ms in the large build, and all 11,969 answers were right.
+
 ## Our mistakes
 
 - The driver restarted a member as soon as the killed one let go of its directory, and once found the port still taken. It now waits for the process to exit.
 - In the trial, the clients hinted at the index before it was live, and expected a refusal. The member answers such a read by a scan, so the clients stood still through the build.
 - One start reused the path and port of a store that we had deleted. Its crash mark was still there, so the member rightly refused to serve.
+- In the first run of 60 million, each restart took 3 s to replay the log. A client used up its ten tries, which had no pause between them, so that run has no checks. Clients now try for a minute.
