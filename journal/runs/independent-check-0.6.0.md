@@ -12,6 +12,7 @@ These runs are of `b0e12d31`.
 | 5 members | 720 | 281,534 | 126 | 83; 52 | 0 | 713,732 | 32 | 104 | 0 |
 | 3, little room | 480 | 316,013 | 84 | 23; 27 | 52 | 742,922 | 24 | 0 | 0 |
 | 7, 16 MiB of cache, 4 MiB of log | 480 | 95,896 | 70 | 61; 45 | 0 | 309,250 | 20 | 58 | 0 |
+| 3, a collection of 330 MB | 480 | 96,876 | 84 | 50; 16 | 2 | 503,090 | 0 | 0 | 0 |
 
 The hour of the fault suite has no verdict yet.
 
