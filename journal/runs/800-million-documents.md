@@ -47,17 +47,18 @@ Does the merge slow down like that on a quiet machine? Ours was not going to be 
 
 These runs were on `b0e12d31`, with 6 cores and 24 GiB that nothing else used. Each build had three kills.
 
-| | 60 million | 600 million |
+| | 60 million, before and after | 600 million |
 |---|---|---|
-| Load, s | 83 | **1,156** |
-| Build, s | 24.7 | 82 |
-| Its scan, s | 10.2 | 50 |
-| Its merge, s | 4.6 | 29 |
-| Its restarts, s | 9.8 | 3.4 |
-| Peak memory, MiB | 1,691 | 1,988 |
+| Load, s | 83; 118 | 1,156 |
+| Build, s | 24.7; 15.7 | 82 |
+| Its scan, s | 10.2; 7.4 | 50 |
+| Its merge, s | 4.6; 4.6 | 29 |
+| Its restarts, s | 9.8; 3.4 | 3.4 |
+| Peak memory, MiB | 1,691; 1,650 | 1,988 |
 
 The merge did not slow down: the member used 3.4 to 4.9 cores throughout it. So starvation is the likelier cause, though a fault that begins above 600 million is not ruled out. We changed nothing in the product.
-The p99 of a batch of writes went from 36 ms to 47 ms in the large build, and all 11,969 answers were right.
+The p99 of a batch of writes went from 36 ms to 47 ms in the large build, and all 11,969 answers were right. Its sums matched, and its index validated in 448 s.
+The large build took 3.3 to 5.2 times as long as a small one, and the load 9.8 to **13.9** times. The second small run had right answers and sums, and was ended during `validate`.
 
 ## Our mistakes
 
