@@ -108,7 +108,20 @@ These ran once each, on the same machine, to look for harm:
 | The same with a cache of 0.5 GB, 2 million invoices and 240,000 a second | 25 builds, with p99 of 1.8 and 8.3 ms. The parent made 26, with 1.7 and 7.9 |
 | A unique build at 520,000 a second, which is the peak | Live after 9.0 s. The set served 482,000, with p99 of 0.9 and 1.7 s, and a longest pause of 15 ms |
 
-Each set of either source logged 24 to 40 warnings of slowed writes, however long it ran. The first was always about three full memtables.
+Each set of either source logged 24 to 40 warnings of slowed writes, however long it ran. The first was always about three full memtables. In three later sets, one with a
+unique build, we timed all 90 warnings. Each was about memtables, and came during the load.
+
+One more unique build took 2.5 s, and traffic went on for 45 s. The worst second's write p99 in each 5 s was 6 and 5 ms before it, and then 28, 219, 70, 54, 105, 22, 287, 27, 29 and 23.
+So the cost outlasts any upkeep that the build put off. The leader's check of each new unique key is the suspect, but it was not profiled. **That is the next thing to look at.**
+
+## Ten minutes, one disk, and MongoDB
+
+These ran on `b0e12d31`, on one more machine. [The manual](../../docs/performance.md#beside-mongodb-and-the-first-version) has the commands and every run.
+
+- In the ten minutes, 218 million answers were checked. Each full minute's median second had a p99 of 1.2 to 1.7 ms for reads and 6.2 to 7.8 for writes, with no trend. The worst ten seconds had 2.9 and 19 ms, and the worst
+  second 6 and 39. An operation cost 36.9 µs. The busiest member used 1.65 cores for the network, 0.41 for apply, 0.30 for consensus, 0.30 for compacting documents and 0.19 for flushes.
+- On the disk, that member's seven busiest kinds of thread used only 2.1 cores, so the wait is probably for the disk. A second run, and one without the history, did not fit in the time.
+- The comparison used 2 million invoices to fit in 480 s, and still lost the first version's third run. The cause of this release's write p99 of 76 ms in its third run is unknown.
 
 ## History stops segments from being recycled
 
