@@ -148,6 +148,7 @@ void Builder::Scan() {
   if (state_.scan_left.empty()) pinned_.reset();
   if (mark_) return RaiseMark(env_.progress.Read().tally.scanned - state_.tally.scanned);
   if (state_.scan_left.empty() && state_.phase == Phase::kScan) return Freeze();
+  runtime::Trace("S");
   Save();
   // An ingest outlives a crash, so the snapshots that its entries came from must too.
   if (state_.phase == Phase::kMerge) saver_.Wait();
@@ -195,6 +196,7 @@ void Builder::SetMark(store::Step& step) const {
 }
 
 void Builder::Freeze() {
+  runtime::Trace("Z");
   state_.phase = Phase::kMerge;
   env_.progress.Set(&Tally::documents, env_.progress.Read().tally.scanned);
   if (state_.references)
@@ -257,6 +259,7 @@ void Builder::Merge() {
 }
 
 void Builder::CatchUp() {
+  runtime::Trace("C");
   env_.progress.SetPhase(Phase::kDrain);
   SaveIfOverdue();
   CatchUpRound(env_, targets_, state_.merge_left);
@@ -311,6 +314,7 @@ uint64_t Builder::CountSideRecords() const {
 }
 
 void Builder::Drain() {
+  runtime::Trace("D");
   env_.progress.SetPhase(Phase::kDrain);
   // All that a catch-up had left was dropped.
   if (std::ranges::count(targets_, store::Mode::kBuffer, &store::Target::mode) != 0) {
@@ -328,6 +332,7 @@ void Builder::Drain() {
 
 // Everything is drained.
 void Builder::Conclude() {
+  runtime::Trace("N");
   if (!comparison_) StartAgainIfStale();
   if (!migrating()) return Finish();
   if (!FindCollection(*store_.Current(), work_.collection).layout().MissingIndexes().empty()) {
@@ -389,6 +394,7 @@ void Builder::Finish(const std::function<void()>& before_barrier) {
   if (migrating() || !exact_at_ || !(unflushed_ || state_.witness) ||
       !store_.finished_indexes().Save(work_.collection, state_.targets, *exact_at_,
                                       state_.witness)) {
+    runtime::Trace("R");
     store_.Barrier();
   }
   complete_ = true;

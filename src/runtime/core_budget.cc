@@ -73,7 +73,7 @@ void CoreBudget::ObserveQueue(double pressure, Seconds elapsed) {
 }
 
 bool CoreBudget::JobSprints() const {
-  return job_time_ < kSprint && use(Priority::kJob) > kFloorInSprint;
+  return (job_time_ < kSprint || Trial(2)) && use(Priority::kJob) > kFloorInSprint;
 }
 
 double CoreBudget::floor(Priority priority) const {
@@ -104,7 +104,11 @@ double CoreBudget::rate(Priority priority) const {
   const double left = spare - use(Priority::kUrgentUpkeep) - use(Priority::kFlush);
   if (priority == Priority::kJob) {
     // A flush makes room only once the job runs, so at first the job must not wait for that.
-    const double room = idling_ && job_time_ < kSprint ? left + use(Priority::kFlush) : left;
+    trial_share = share_;
+    const double room = idling_ && Trial(8) ? spare
+                        : idling_ && (job_time_ < kSprint || Trial(2))
+                            ? left + use(Priority::kFlush)
+                            : left;
     return std::max((idling_ ? kIdlingLead : 1) * share_ * room, least);
   }
   return std::max(share_ * (left - headroom) - jobs_want, least);

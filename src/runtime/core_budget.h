@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 
 #include "runtime/machine.h"
 #include "runtime/token_bucket.h"
@@ -21,6 +22,16 @@ enum class Priority {
 
 inline constexpr std::array kPriorities = {Priority::kUrgentUpkeep, Priority::kFlush,
                                            Priority::kJob, Priority::kUpkeep};
+
+// A trial, for the first seconds of a job. Its bits are read from the file named by UW_TRIAL.
+// 1: level 0 hurries upkeep at 30 tables. 2: the sprint lasts. 4: a full memtable hurries only
+// flushes. 8: the job shares the idle class with upkeep, and does not wait for what that leaves.
+inline std::atomic<int> trial_bits = 0;
+inline std::atomic<Deadline> trial_until;
+inline std::array<std::atomic<double>, 4> trial_used;
+inline std::atomic<double> trial_share;
+inline bool Trial(int bit) { return (trial_bits & bit) != 0 && Clock::now() < trial_until.load(); }
+void Trace(const char* what);
 
 class CoreBudget {
  public:

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/logging.h"
 #include "runtime/idle_class.h"
 
 namespace underway::runtime {
@@ -17,6 +18,13 @@ std::array<metrics::Gauge, 2> limit_gauges = {
                    "What jobs may write to the disk in a second; 0 is unlimited.")};
 
 }  // namespace
+
+void Trace(const char* what) {
+  LogInfo("TR {} {:.2f} {:.2f} {:.2f} {:.2f} {:.2f} {:.2f}", what,
+          Seconds(Clock::now().time_since_epoch()).count(),
+          ProcessorTime(CLOCK_PROCESS_CPUTIME_ID).count(), trial_used[1].load(),
+          trial_used[2].load(), trial_used[3].load(), trial_share.load());
+}
 
 Waits RecordedWaits() {
   return {.socket = metrics::request_wait.Read(),
@@ -58,7 +66,8 @@ Deadline Scheduler::ChargeCore(Priority priority, Seconds used) {
   const std::lock_guard lock(mutex_);
   const Clock::time_point now = Clock::now();
   Observe(now);
-  if (priority != Priority::kJob && upkeep_hurried() && !idle_class_->repaying(priority)) {
+  trial_used[static_cast<size_t>(priority)] += used.count();
+  if (priority != Priority::kJob && upkeep_hurried(priority) && !idle_class_->repaying(priority)) {
     priority = Priority::kUrgentUpkeep;
   }
   return policy_.ChargeCore(priority, now, used);
@@ -68,7 +77,7 @@ Deadline Scheduler::ChargeDisk(Priority priority, Direction direction, DiskUse u
                                Clock::duration waited) {
   const std::lock_guard lock(mutex_);
   const Clock::time_point now = Clock::now();
-  const bool exempt = priority != Priority::kJob && upkeep_hurried();
+  const bool exempt = priority != Priority::kJob && upkeep_hurried(priority);
   const Deadline until = policy_.ChargeDisk(priority, direction, now, use, waited, exempt);
   Observe(now);
   return until;

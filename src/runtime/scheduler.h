@@ -34,7 +34,14 @@ class Scheduler {
   // Upkeep is falling behind the writes. For some seconds all of it is urgent, and passes the
   // disk's limit.
   void HurryUpkeep();
-  bool upkeep_hurried() const { return Clock::now() < hurried_until_.load(); }
+  bool upkeep_hurried(Priority priority = Priority::kUpkeep) const {
+    const auto now = Clock::now();
+    return now < hurried_until_.load() || (now < level0_until.load() && !Trial(1)) ||
+           (now < memtable_until.load() && !Trial(4)) ||
+           (priority == Priority::kFlush && flush_behind && Trial(4));
+  }
+  std::atomic<Deadline> level0_until, memtable_until;
+  std::atomic<bool> flush_behind = false;
 
   // This member keeps its cores busy, and nothing else does. See placement.h.
   void SetOwnsBusyCores(bool owns) { owns_busy_cores_ = owns; }

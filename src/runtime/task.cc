@@ -89,7 +89,7 @@ void Task::EndSlice(Clock::time_point now) {
   if (until > now) {
     SleepUntil(until);
   } else if (!repaying &&
-             (lifts_ || priority_ != Priority::kFlush || !scheduler_.upkeep_hurried())) {
+             (lifts_ || priority_ != Priority::kFlush || !scheduler_.upkeep_hurried(priority_))) {
     sched_yield();
   }
   const Clock::time_point back = Clock::now();

@@ -309,7 +309,12 @@ void Database::OnTablesChanged(rocksdb::ColumnFamilyHandle* family) {
     db_->GetIntProperty(family, rocksdb::DB::Properties::kEstimateTableReadersMem, &bytes);
     key_filters_->SetRoom(bytes < most_filter_bytes_);
   }
-  if (engine::CountTables(*db_, family, 0) >= engine::kManyTables) scheduler_->HurryUpkeep();
+  const int tables = engine::CountTables(*db_, family, 0);
+  if (tables >= engine::kManyTables) {
+    scheduler_->level0_until = Clock::now() + std::chrono::seconds(10);
+    runtime::Trace(("t" + std::to_string(tables)).c_str());
+  }
+  if (tables >= 30) scheduler_->HurryUpkeep();
 }
 
 bool Database::AwaitsLevel0(rocksdb::ColumnFamilyHandle* family) const {
@@ -504,7 +509,11 @@ void Database::FlushIfFull() {
   if (unflushed_bytes_ < flush_bytes_ || layer_) return;
   StartFlush();
   const std::lock_guard lock(mutex_);
-  if (flushing_.size() > 1) scheduler_->HurryUpkeep();  // A memtable has filled during a flush.
+  if (flushing_.size() > 1) {  // A memtable has filled during a flush.
+    scheduler_->memtable_until = Clock::now() + std::chrono::seconds(10);
+    scheduler_->flush_behind = true;
+    runtime::Trace(flushing_.size() > 2 ? "mm" : "m");
+  }
 }
 
 // The next memtable takes at least as long to fill as the oldest has waited for its flush.
@@ -525,6 +534,7 @@ void Database::OnFlushed(rocksdb::SequenceNumber newest) {
     durable_ = flushing_.front().ticket;
     durable_position_ = flushing_.front().position;
   }
+  if (flushing_.size() < 2) scheduler_->flush_behind = false;
   flushing_bytes_ = std::min<uint64_t>(flushing_bytes_, flushing_.size() * flush_bytes_);
   ClaimRoomToFlush();
   flushed_.notify_all();

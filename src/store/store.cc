@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/utilities/checkpoint.h>
+#include <fstream>
 
 #include <algorithm>
 #include <map>
@@ -312,7 +313,16 @@ void Store::Ingest(std::span<TableWriter> tables, Flush flush) {
 std::shared_ptr<void> Store::PostponeCompactions() {
   const std::shared_ptr<Database> held = database();
   held->postponer().BeginJob();
-  return {nullptr, [held](void* /*nothing*/) { held->postponer().EndJob(); }};
+  int bits = 0;
+  if (const char* path = std::getenv("UW_TRIAL")) std::ifstream(path) >> bits;
+  runtime::trial_bits = bits;
+  runtime::trial_until = Clock::now() + std::chrono::seconds(8);
+  runtime::Trace("B");
+  return {nullptr, [held](void* /*nothing*/) {
+            held->postponer().EndJob();
+            runtime::trial_bits = 0;
+            runtime::Trace("E");
+          }};
 }
 
 Position Store::Checkpoint(const fs::path& directory) {
