@@ -1,4 +1,4 @@
-"""One fresh set. Each argument is a build: u or b, and the trial's bits. There is no final audit."""
+"""One fresh set. Each argument is a build: u or b, and the trial's bits. First comes p, and the percentage of the peak to run at. There is no final audit."""
 import contextlib,io,json,os,re,sys,tempfile,time
 from pathlib import Path
 sys.path.insert(0,"tools")
@@ -7,9 +7,11 @@ plan=sys.argv[1].split(); out=Path(tempfile.mkdtemp()); os.environ["UW_TRIAL"]=s
 S=peak_steps.Steps; run,cmd=S.run_step,S.command
 def run_step(self,n,step,members):
     if time.time()-t0>int(sys.argv[2]): sys.exit("time")
-    (out/"bits").write_text(plan[n-1][1:]); return run(self,n,step,members)
+    (out/"bits").write_text(plan[n-1][1:]); result=run(self,n,step,members)
+    if step=="peak": self.rate=max(360000,int(json.loads((self.out/f"{n}-peak.json").read_text())["before"]["perSecond"]*int(plan[n-1][1:])/100)); print("rate",self.rate,file=sys.stderr)
+    return result
 S.run_step=run_step; S.command=lambda self,step,audit:[w.replace("--after=0","--after=3") for w in cmd(self,step,False)]
-argv=sys.argv; sys.argv=["peak",*({"u":"unique","b":"build"}[p[0]] for p in plan),f"--out={out}",*argv[3:]]
+argv=sys.argv; sys.argv=["peak",*({"p":"peak","u":"unique","b":"build"}[p[0]] for p in plan),f"--out={out}",*argv[3:]]
 o=peak.parse_arguments(); sys.argv=argv; text=io.StringIO()
 try:
     with contextlib.redirect_stdout(text): peak.measure(o)
@@ -30,7 +32,7 @@ for log in sorted(out.glob("*/*member*.log")):
 rows=list(zip(*per))
 for i,p in enumerate(plan):
     for f in out.glob(f"*/{i+1}-*.json"):
-        if not f.stat().st_size: continue
+        if not f.stat().st_size or p[0]=="p": continue
         j=json.loads(f.read_text()); k=j["jobs"][0]; d=k["during"]
         print(p,f"{k['liveSeconds']:.1f} n{j['before']['write']['p99Ms']:.0f} r{d['read']['p99Ms']:.0f} w{d['write']['p99Ms']:.0f} P{d['longestWritePauseMs']:.0f} a{max(x['write']['p99Ms'] for x in j['series'][-3:]):.0f} st{d['stolenCores']:.1f}"+("" if j["ok"] else " BAD"),max(rows[i])[1] if i<len(rows) else "")
 print("el",sum(map(int,re.findall(r"(\d+) elections",text.getvalue()))),f"{time.time()-t0:.0f}s")
