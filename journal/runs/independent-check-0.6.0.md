@@ -13,6 +13,11 @@ These runs are of `b0e12d31`.
 | 3, little room | 480 | 316,013 | 84 | 23; 27 | 52 | 742,922 | 24 | 0 | 0 |
 | 7, 16 MiB of cache, 4 MiB of log | 480 | 95,896 | 70 | 61; 45 | 0 | 309,250 | 20 | 58 | 0 |
 | 3, a collection of 330 MB | 480 | 96,876 | 84 | 50; 16 | 2 | 503,090 | 0 | 0 | 0 |
+| 5, little room | 480 | 99,001 | 78 | 22; 17 | 11 | 485,784 | 21 | 0 | 0 |
+| 5, a short record | 45 | 20,662 | 7 | 6; 10 | 0 | 48,539 | 2 | 6 | 0 |
+
+All 16 violations that were then planted in the short record were caught. Eight more restores were refused as out of the archive's range, which P11 allows.
+With little room, members give up their history, and both such runs left a gap in the archive, whose archiver was being killed.
 
 The hour of the fault suite has no verdict yet.
 
