@@ -19,7 +19,13 @@ These runs are of `b0e12d31`.
 All 16 violations that were then planted in the short record were caught. Eight more restores were refused as out of the archive's range, which P11 allows.
 With little room, members give up their history, and both such runs left a gap in the archive, whose archiver was being killed.
 
-The hour of the fault suite has no verdict yet.
+**The fault suite passed its hour, at the first attempt on this source,** with five members, `--transfers` and seed 9202. It shared eight cores with the runs above and other work.
+
+| Faults | Of those, on a leader | Writes | Transfers | Reads | Jobs | Events | Restores | Stores copied |
+|---|---|---|---|---|---|---|---|---|
+| 938 | 306 | 212,449 | 17,037 | 372,202 | 1,315 | 877,470 | 152 | 274 |
+
+Under those faults 84,474 requests failed or timed out, 2 of 38 backups failed, and 5 streams were told that their history was gone. The suite's rules allow all three.
 
 ## The third load and its checker
 
