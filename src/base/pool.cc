@@ -82,6 +82,7 @@ bool Pool::StartThread() {
   const auto thread = threads_.emplace(threads_.end());
   try {
     *thread = std::thread([this, thread] { Work(thread); });
+    ++idle_threads_;  // It is idle until it takes a task, even before it runs.
     return true;
   } catch (const std::system_error&) {  // The process may have no more.
     threads_.erase(thread);
@@ -91,7 +92,12 @@ bool Pool::StartThread() {
 
 void Pool::ParallelFor(size_t pieces, const std::function<void(size_t)>& work) {
   const auto loop = std::make_shared<ParallelLoop>(pieces, work);
-  for (size_t helpers = queued(); helpers < most_threads_ && helpers + 1 < pieces; ++helpers) {
+  size_t helpers = 0;
+  {
+    const std::lock_guard lock(mutex_);
+    helpers = tasks_.size();
+  }
+  for (; helpers < most_threads_ && helpers + 1 < pieces; ++helpers) {
     Post([loop] { loop->Work(); });
   }
   loop->Work();
@@ -100,9 +106,11 @@ void Pool::ParallelFor(size_t pieces, const std::function<void(size_t)>& work) {
   if (loop->failed) std::rethrow_exception(std::exchange(loop->failure, nullptr));
 }
 
+// A task whose thread is still starting or waking does not count. Otherwise a burst would meet the
+// callers' limits while threads are free.
 size_t Pool::queued() const {
   const std::lock_guard lock(mutex_);
-  return tasks_.size();
+  return tasks_.size() - std::min(tasks_.size(), idle_threads_);
 }
 
 bool Pool::Overloaded(ClientId client) {
@@ -125,7 +133,6 @@ void Pool::Work(Threads::iterator self) {
   NameThread(name_);
   std::unique_lock lock(mutex_);
   for (;;) {
-    ++idle_threads_;
     wake_.wait_for(lock, linger_, [this] { return stopping_ || !tasks_.empty(); });
     --idle_threads_;
     if (tasks_.empty()) break;
@@ -135,6 +142,7 @@ void Pool::Work(Threads::iterator self) {
     lock.unlock();
     std::exchange(task, nullptr)();
     lock.lock();
+    ++idle_threads_;
   }
   if (stopping_) return;
   self->detach();  // It touches the pool no more.

@@ -41,6 +41,18 @@ TEST(Pool, HasThreadsOnlyWhileThereIsWork) {
   }
 }
 
+TEST(Pool, CountsAsQueuedOnlyTheTasksThatHaveNoThread) {
+  for (int round = 0; round < 50; ++round) {
+    std::latch counted(1);
+    Pool pool("burst", 4);
+    for (int posted = 1; posted <= 7; ++posted) {
+      pool.Post([&] { counted.wait(); });
+      EXPECT_EQ(pool.queued(), std::max(posted - 4, 0));
+    }
+    counted.count_down();
+  }
+}
+
 TEST(Pool, ParallelForRunsEveryPieceOnceEvenIfOneThrows) {
   Pool pool("helper", 3);
   for (int round = 0; round < 200; ++round) {
