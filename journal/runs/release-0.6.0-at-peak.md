@@ -112,7 +112,7 @@ Each set of either source logged 24 to 40 warnings of slowed writes, however lon
 unique build, we timed all 90 warnings. Each was about memtables, and came during the load.
 
 One more unique build took 2.5 s, and traffic went on for 45 s. The worst second's write p99 in each 5 s was 6 and 5 ms before it, and then 28, 219, 70, 54, 105, 22, 287, 27, 29 and 23.
-So the cost outlasts any upkeep that the build put off. The leader's check of each new unique key is the suspect, but it was not profiled. **That is the next thing to look at.**
+So the cost outlasts any upkeep that the build put off. The suspect was the leader's check of each new unique key. [A later profile](../design/unique-key-check.md) confirmed that, and the check was made cheaper.
 
 ## Ten minutes, one disk, and MongoDB
 
