@@ -23,7 +23,9 @@ ROOT = Path(__file__).resolve().parents[3]
 BINARY = str(Path(os.environ.get("UNDERWAY", ROOT / "build" / "underway")).resolve())
 TIMEOUT = 120  # Seconds. Generous: tests also run under sanitizers on busy machines.
 SMALL_MEMBER = {"--cache-mb": "32", "--threads": "2"}
-TEST_PORTS = range(10000, 20000)  # Below the ephemeral range, so no outgoing connection takes one.
+# An outgoing connection may take any ephemeral port, so tests stay below them if there is room.
+FIRST_EPHEMERAL = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+TEST_PORTS = range(10000, FIRST_EPHEMERAL if 12000 <= FIRST_EPHEMERAL < 20000 else 20000)
 SANITIZER_REPORT = re.compile(r"(ERROR|WARNING|SUMMARY): \w+Sanitizer|: runtime error: ")
 
 # A member gets SIGKILL when the thread that started it ends, so none outlives a killed test run.
