@@ -80,7 +80,7 @@ void AddStorage(bson::Builder& reply, member::Member& member) {
   reply.Open("columns").Add("bytes", store.columns.column_bytes);
   reply.Add("coveredBytes", store.columns.covered_bytes);
   reply.Add("uncoveredBytes", store.columns.uncovered_bytes).Close();
-  reply.Add("freeDiskBytes", member.store().files().FreeBytes());
+  reply.Add("freeDiskBytes", member.store().HoldFiles()->FreeBytes());
   reply.Add("writesSlowed", store.writes_slowed).Close();
 }
 

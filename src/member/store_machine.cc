@@ -30,7 +30,7 @@ std::string StoreMachine::ReadCheckpoint(const std::filesystem::path& file, uint
                                          size_t size, Deadline due) try {
   const auto overdue = [due] { return Clock::now() > due; };
   const runtime::Task task(store_.scheduler(), runtime::Priority::kUpkeep, {.cancelled = overdue});
-  const engine::FileReader reader(store_.files(), std::filesystem::absolute(file).string());
+  const engine::FileReader reader(*store_.HoldFiles(), std::filesystem::absolute(file).string());
   std::string bytes(size, '\0');
   size_t done = 0;
   while (done < size && !overdue()) {

@@ -159,6 +159,11 @@ std::shared_ptr<Database> Store::database() const { return Current()->database_;
 runtime::Scheduler& Store::scheduler() const { return *state_->tuning.scheduler; }
 engine::Files& Store::files() { return database()->files(); }
 FinishedIndexes& Store::finished_indexes() { return *state_->finished_indexes; }
+std::shared_ptr<const engine::Files> Store::HoldFiles() const {
+  const std::shared_ptr<Database> held = database();
+  return {held, &held->files()};
+}
+
 Position Store::DurablePosition() const { return database()->durable_position(); }
 bool Store::FreeGarbage() { return state_->reclaimer->FreeGarbage(); }
 

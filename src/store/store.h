@@ -108,8 +108,10 @@ class Store {
 
   runtime::Scheduler& scheduler() const;
 
-  // Valid until Install.
+  // Valid until Install, so only for jobs, which are stopped before it.
   engine::Files& files();
+  // The same files, which stay valid across an Install for as long as the result lives.
+  std::shared_ptr<const engine::Files> HoldFiles() const;
 
   // Creates `directory`, on the same file system: hard links to the state after a barrier, and to
   // files(). It has one subdirectory, and no file in it changes. Returns its position.

@@ -158,6 +158,20 @@ TEST_F(StoreTest, ABarrierAfterAnInstallWaitsOnlyForEntriesPastTheCopy) {
   EXPECT_EQ(store().DurablePosition(), copied);
 }
 
+TEST_F(StoreTest, HeldFilesOutliveAnInstall) {
+  Create();
+  store().files().WriteChecked("note", "old");
+  test::AppliedStore donor(dir_.path() / "donor");
+  donor.Change(catalog::CreateCollection{kNs, kFormat2});
+  donor.store().Checkpoint(dir_.path() / "copy");
+
+  const auto held = store().HoldFiles();
+  store().Install(dir_.path() / "copy");
+  ASSERT_TRUE(fs::exists(path() / "generation-1"));
+  EXPECT_EQ(held->ReadChecked("note"), "old");
+  EXPECT_EQ(store().HoldFiles()->ReadChecked("note"), std::nullopt);
+}
+
 TEST_F(StoreTest, InstallsACheckpointUnderOpenSnapshots) {
   Create();
   Fill(0, 10);
