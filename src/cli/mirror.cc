@@ -216,9 +216,13 @@ struct Abort : EndsOptions {
   bool Run() const {
     Link target(Target());
     const mirror::Control control = mirror::Abort(target);
-    if (control.blocks_source) {
-      Link source(Source());
-      ReleaseSource(source, target, RequireMirror(source, target).id);
+    if (control.comparisons > 0) {
+      try {
+        Link source(Source());
+        ReleaseSource(source, target, RequireMirror(source, target).id);
+      } catch (const Error&) {
+        if (control.blocks_source) throw;  // Otherwise it may be gone for good.
+      }
     }
     if (!discard) {
       return PrintDone(

@@ -73,6 +73,7 @@ void Topology::View::AddRole(bson::Builder& reply, std::string_view primary_fiel
   reply.Add("setName", status.set_name);
   if (!status.set_id.empty()) reply.Add("setHash", SetHash(status));
   if (!status.former_set_id.empty()) reply.Add("formerSetHash", FormerSetHash(status));
+  if (status.force_id != 0) reply.Add("forceId", static_cast<int64_t>(status.force_id));
   reply.Add("setVersion", static_cast<int32_t>(status.config_version));
   AddMemberLists(reply, status);
   for (const replica::MemberStatus& member : status.members) {

@@ -64,6 +64,12 @@ void CheckIsMeant(Link& source, Link& target, const Control& latest, const Scope
 }
 
 Control BeginPause(Link& source, Link& target, const std::string& id) {
+  if (!TakePauseTurn(source, id)) {
+    return FailFinish(source, target, id,
+                      "another mirror of the source is in its pause. Repeat this once that one has "
+                      "finished or been aborted",
+                      [](const Control&) { return true; });
+  }
   // MongoDB's one block may be another mirror's, or an operator's.
   const bool blocked = !source.set().is_underway && !source.Blocks().empty();
   return Update(target, id, [&](Control& now) {
@@ -131,6 +137,7 @@ std::optional<Clock::duration> Finish(Link& source, Link& target, const Scope& n
   OpenTarget(target, id);
   const Clock::time_point opened = Clock::now();
   Update(target, id, [](Control& now) { return !std::exchange(now.reported, true); });
+  EndPassedPause(source, id);
   return paused_at ? std::optional(opened - *paused_at) : std::nullopt;
 }
 
@@ -166,7 +173,8 @@ void ReleaseSource(Link& source, Link& target, const std::string& id, bool was_l
     blocks = source.BlocksNow();
     before = load();
   });
-  if (!must_lift()) return;
+  if (is_due(before)) return;
+  if (!must_lift()) return EndPauseTurn(source, id);
   for (const catalog::WriteBlock& block : blocks) {
     if (before.HasSet(block)) source.LiftBlock(block.name);
   }
@@ -176,8 +184,14 @@ void ReleaseSource(Link& source, Link& target, const std::string& id, bool was_l
   // MongoDB's block has no name, so a process that stood still may have lifted a later pause's.
   if (!source.set().is_underway && is_due(after)) {
     source.SetBlock(after.SourceBlock());
-    ReleaseSource(source, target, id, true);
+    return ReleaseSource(source, target, id, true);
   }
+  EndPauseTurn(source, id);
+}
+
+void EndPassedPause(Link& source, const std::string& id) try {
+  EndPauseTurn(source, id);
+} catch (const Error&) {  // NOLINT(bugprone-empty-catch): a repeated finish tries again.
 }
 
 void OpenTarget(Link& target, const std::string& id) {

@@ -34,6 +34,8 @@ void ReleaseSource(Link& source, Link& target, const std::string& id, bool was_l
 
 // Lets the target of a mirror that has agreed take writes and expire documents. Any process may.
 void OpenTarget(Link& target, const std::string& id);
+// Lets the source's other mirrors pause. It never throws, since the mirror has passed either way.
+void EndPassedPause(Link& source, const std::string& id);
 
 // Records that no finish can pass, which ends `run`. The caller must then release the source.
 Control Abort(Link& target);

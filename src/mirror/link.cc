@@ -23,11 +23,27 @@ bson::Document SetBlockMode(client::Client& client, bson::View mode) {
   return reply;
 }
 
-std::string IdOf(client::Client& client, bool is_underway) {
-  if (is_underway) return Hex(client.Run("admin", Command("hello", 1).Finish())["setHash"].bytes());
+struct Identity {
+  std::string id;
+  int64_t force = 0;
+};
+
+Identity IdentityOf(client::Client& client, bool is_underway) {
+  if (is_underway) {
+    const bson::Document hello = client.Run("admin", Command("hello", 1).Finish());
+    return {Hex(hello["setHash"].bytes()),
+            bson::Optional(hello, "forceId", bson::ToInteger).value_or(0)};
+  }
+  constexpr int kLeastForcedStep = 10'000;  // Of MongoDB's version. Any other step is 1.
   const bson::Document reply = client.Run("admin", Command("replSetGetConfig", 1).Finish());
-  const bson::View settings = ToDocument(Field(ToDocument(Field(reply, "config")), "settings"));
-  return Hex(settings["replicaSetId"].bytes());
+  const bson::View config = ToDocument(Field(reply, "config"));
+  return {Hex(ToDocument(Field(config, "settings"))["replicaSetId"].bytes()),
+          ToInteger(Field(config, "version")) / kLeastForcedStep};
+}
+
+void CheckSame(const Set& set, const Identity& now) {
+  if (now.id == set.id) return;
+  throw Halt("another set now answers in place of {}. The target's copy stays as it is", set.name);
 }
 
 }  // namespace
@@ -45,7 +61,9 @@ Set Set::Connect(const client::Uri& uri) {
   set.is_underway = client.IsUnderway();
   try {
     if (set.is_underway) Link(set).Blocks();  // A lesser user would see only some databases.
-    set.id = IdOf(client, set.is_underway);
+    const Identity identity = IdentityOf(client, set.is_underway);
+    set.id = identity.id;
+    set.force = identity.force;
   } catch (const Error& error) {
     if (error.code() == Code::kCommandNotFound) {
       throw Halt("upgrade the set {} to release 0.6.0 or later first", set.name);
@@ -57,9 +75,14 @@ Set Set::Connect(const client::Uri& uri) {
   return set;
 }
 
-void Link::CheckIdentity() {
-  if (IdOf(*this, set_.is_underway) == set_.id) return;
-  throw Halt("another set now answers in place of {}. The target's copy stays as it is", set_.name);
+void Link::CheckIdentity() { CheckSame(set_, IdentityOf(*this, set_.is_underway)); }
+
+void Link::CheckNothingUndone() {
+  const Identity now = IdentityOf(*this, set_.is_underway);
+  CheckSame(set_, now);
+  if (now.force == set_.force) return;
+  throw Halt("the set {} was forced, and may have lost writes: start `mirror run` again",
+             set_.name);
 }
 
 void Link::UsePass(std::string pass, std::function<void(Link&)> check) {

@@ -38,6 +38,7 @@ struct Set {
   bool is_underway = false;
   std::string name;
   std::string id;              // Tells it from any other set.
+  int64_t force = 0;           // Changes whenever it is forced.
   int64_t clock_ahead_ms = 0;  // Of this machine's. For display.
 };
 
@@ -51,6 +52,8 @@ class Link : public client::Client {
   // Throws Halt if an empty or restored set has taken its addresses. Call it between reading the
   // source and dropping what that lacks: the target may have the only copy.
   void CheckIdentity();
+  // Likewise, and also if it has been forced. What this process knows of it may then be untrue.
+  void CheckNothingUndone();
 
   // Lets Change and WriteEach through a write block. MongoDB has no passes, so there `check` runs
   // just before each Change, and throws if the pass is void.

@@ -161,7 +161,7 @@ class Runner {
   // fails that $out. One firm's block does not, and such a move follows no rename, so it waits.
   Listing ListOriginals() {
     Listing originals = List(source_, {.database = own_.scope.database});
-    source_.CheckIdentity();
+    pause_ ? source_.CheckNothingUndone() : source_.CheckIdentity();
     if (!own_.scope.where.empty()) {
       awaits_output_ = EraseUnfinishedOutputs(source_.set(), originals);
     } else if (pause_) {
@@ -172,6 +172,7 @@ class Runner {
 
   void MatchSchema() {
     const Clock::time_point began = Clock::now();
+    if (!pause_) target_.CheckNothingUndone();
     const std::vector<Pair> before = copier_.Pairs();
     const auto on_move = [this](const std::string& ns) {
       indexer_.NoteMove(ns);
@@ -233,13 +234,22 @@ class Runner {
     } else if (awaits_output_) {
       GiveUp("a $out began in the source just then");
     } else if (equal && passed_ >= pause_->time && !copier_.has_unwritten()) {
-      Save();  // For the way back.
-      MoveTo(Stage::kAgreed,
-             [time = target_.CommittedTime()](Control& now) { now.agreed_at = time; });
+      Agree();
     } else if (Clock::now() - pause_->began >
                std::chrono::milliseconds(control_.longest_pause_ms)) {
       GiveUp(kPauseTooLong);
     }
+  }
+
+  // A force that comes after the check, and undoes any of the copy, also undoes the new revision.
+  void Agree() {
+    Save();  // For the way back.
+    const int64_t revision = control_.revision + 1;
+    MoveTo(Stage::kStopping, [](Control&) {});
+    if (control_.stage != Stage::kStopping || control_.revision != revision) return;
+    target_.CheckNothingUndone();
+    MoveTo(Stage::kAgreed,
+           [time = target_.CommittedTime()](Control& now) { now.agreed_at = time; });
   }
 
   // Unless another process has changed the record since this one looked.
@@ -338,6 +348,7 @@ bool Run(const Set& source_set, const Set& target_set, const Plan& plan, const O
     return false;
   }
   OpenTarget(target, own.id);
+  EndPassedPause(source, own.id);
   return true;
 }
 

@@ -108,6 +108,10 @@ void Delete(Link& target, bson::View filter) {
   WriteOne(target, "delete", Command("q", filter).Add("limit", 1).Finish());
 }
 
+bson::Document PauseTurn(const std::string& id) {
+  return Command("_id", "pause").Add("mirror", id).Finish();
+}
+
 }  // namespace
 
 std::string Control::Describe() const {
@@ -174,6 +178,17 @@ void Forget(Link& target, const std::string& id) {
     Delete(target, Command("_id", key).Finish());
   }
   Delete(target, Command("_id", kLatest).Add("mirror", id).Finish());
+}
+
+bool TakePauseTurn(Link& source, const std::string& id) try {
+  return source.set().is_underway || Replace(source, PauseTurn(id), PauseTurn(id), /*upsert=*/true);
+} catch (const Error& error) {
+  if (error.code() != Code::kDuplicateKey) throw;
+  return false;
+}
+
+void EndPauseTurn(Link& source, const std::string& id) {
+  if (!source.set().is_underway) Delete(source, PauseTurn(id));
 }
 
 template <class Record>

@@ -112,6 +112,11 @@ bool Begin(Link& target, const std::optional<Control>& last, const Control& cont
 Control Update(Link& target, const std::string& id, const std::function<bool(Control&)>& edit);
 void Forget(Link& target, const std::string& id);
 
+// MongoDB has one block, which a failed finish lifts. So its mirrors take turns to pause, by a
+// record in the source. False if another mirror has the turn. With Underway, neither does anything.
+bool TakePauseTurn(Link& source, const std::string& id);
+void EndPauseTurn(Link& source, const std::string& id);
+
 // For Contents, Checkpoint and Status. One that was never saved has its defaults.
 template <class Record>
 Record LoadRecord(Link& target, const std::string& id);

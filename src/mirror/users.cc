@@ -57,6 +57,22 @@ void CheckRoles(Link& target, bson::View user) {
   }
 }
 
+// By its privileges, since a custom role can grant or inherit that one.
+bool PassesBlock(Link& mongodb, bson::View user) {
+  bson::Builder ask;
+  ask.Open("usersInfo").Add("user", user["user"]).Add("db", user["db"]).Close();
+  const bson::Document reply = mongodb.Run("admin", ask.Add("showPrivileges", true).Finish());
+  for (const bson::Element& found : ToArray(Field(reply, "users"))) {
+    for (const bson::Element& right : ToArray(Field(ToDocument(found), "inheritedPrivileges"))) {
+      for (const bson::Element& action : ToArray(Field(ToDocument(right), "actions"))) {
+        const std::string_view name = ToString(action);
+        if (name == "bypassWriteBlockingMode" || name == "anyAction") return true;
+      }
+    }
+  }
+  return false;
+}
+
 void DropUser(Link& target, const std::string& id) {
   const Namespace user = Namespace::Parse(id);
   bson::Builder drop = Command("dropUser", user.collection);
@@ -133,10 +149,8 @@ void DropUsers(Link& target, const std::set<std::string>& ids) {
 std::vector<std::string> UnblockedUsers(Link& source) {
   std::vector<std::string> ids;
   if (source.set().is_underway) return ids;
-  bson::Builder filter;
-  filter.Open("roles.role").OpenArray("$in").Push("root").Push("restore").Push("__system");
-  for (const auto& [id, user] : ListUsers(source, filter.Close().Close().Finish())) {
-    if (id != LoginOf(source)) ids.push_back(id);
+  for (const auto& [id, user] : ListUsers(source)) {
+    if (id != LoginOf(source) && PassesBlock(source, user)) ids.push_back(id);
   }
   return ids;
 }

@@ -64,6 +64,7 @@ struct Status {
   std::string set_name;
   std::string set_id;         // Hex. Empty until the set is founded.
   std::string former_set_id;  // Of the set that this one was forced out of, if the id changed.
+  uint64_t force_id = 0;      // See raft::Config.
   MemberId self;
   State state = State::kRecovering;
   bool healthy = false;  // A secondary, or a primary whose writes commit.

@@ -303,6 +303,7 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
       .when = Clock::now()};
   Status next{.set_name = options_.set_name,
               .set_id = node.config.founded() ? fmt::format("{:016x}", node.config.set_id) : "",
+              .force_id = node.config.force_id,
               .self = options_.self,
               .state = state,
               .healthy = (state == State::kPrimary || state == State::kSecondary) &&
