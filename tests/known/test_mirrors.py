@@ -1,11 +1,14 @@
 """The write blocks and the pause of mirrors."""
 
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
-from harness import wait_until
+from bson import decode_iter
+from harness import TIMEOUT, wait_until
 from known_bugs import known_bug
-from mirror_tools import BLOCKED, watched_mirror
+from mirror_tools import BLOCKED, BODY_OFFSET, watched_mirror
 from mongodb import MongoSet
+from relay import relay
 
 
 @known_bug("KB1122", "MongoDB has one write block for all its databases")
@@ -57,3 +60,36 @@ def test_abort_lifts_a_block_that_arrived_after_its_finish_had_failed(make_set, 
         wait_until(blocks)
         mirror.command("abort")
     assert not blocks()
+
+
+@known_bug("KB1152", "MongoDB's block has no name, so a late request lifts the next pause's")
+def test_a_failed_finish_that_is_late_leaves_the_next_ones_block(make_set, make_mirror):
+    source, target = make_set(1, kind=MongoSet), make_set(1, name="new")
+    source.client.shop.c.insert_one({})
+    killed, held, passed, lifted = (threading.Event() for _ in range(4))
+
+    def answer(request, forward):
+        blocks = next(decode_iter(request[BODY_OFFSET:])).get("global")
+        late = blocks is False and not held.is_set()
+        if blocks and not killed.is_set():
+            killed.set()
+            mirror.kill()
+        if late:
+            held.set()
+            passed.wait(TIMEOUT)
+        reply = forward(request)
+        if late:
+            replies.append(source.client.shop.command("insert", "c", documents=[{}]))
+            lifted.set()
+        return reply
+
+    replies = []
+    with relay(source.members[0], answer) as address, ThreadPoolExecutor(1) as pool:
+        uris = (f"mongodb://{address}/?directConnection=true", target.uri)
+        mirror = make_mirror(source, target, uris=uris).start().following()
+        pool.submit(mirror.try_finish)
+        held.wait(TIMEOUT)
+        mirror.start().following().finish()
+        passed.set()
+        lifted.wait(TIMEOUT)
+    assert [error["code"] for error in replies[0].get("writeErrors", [])] == [BLOCKED]
