@@ -77,4 +77,4 @@ Two runs failed by faults of their scripts. One compared the ends of a mirror af
 
 Wrong clocks, TLS, drivers other than PyMongo, power cuts, partitions, damaged files, `member force`, the copying of users, and `--where` under faults.
 
-One lead was not followed. A `finish` from MongoDB once failed with "the source took a write in spite of its block", in a set without users, and passed when repeated. The clean-up of a refused `$out` or `dropDatabase` may be that write.
+A `finish` once failed with "the source took a write in spite of its block", and passed when repeated. [Later checks](forces-and-logins-0.6.0.md) traced that to KB1061.
