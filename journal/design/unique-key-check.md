@@ -51,7 +51,21 @@ The change and its parent took turns on an otherwise idle 32-core EPYC, with thr
 | Live after, s | 3.8, 3.6; 3.2, 1.9; 2.1, 4.0 | 3.6, 1.7; 3.5, 2.9; 4.3, 2.2 |
 | Read p99 during the build, ms | 10, 20; 13, 22; 13, 23 | 8.4, 8.2; 13, **49**; 12, 17 |
 
-Write p99 before a build was 6 to 9 ms, and once 20. So writes keep up now, but their p99 is still several times normal. The build itself is no quicker.
+Write p99 before a build was 6 to 9 ms, and once 20. So writes kept up in these runs, but their p99 was still several times normal. The build itself is no quicker.
+
+## The manual's command
+
+Commit `a19ff918` then took turns with its parent under [the manual's longer command](../../docs/performance.md#a-build-at-peak). A cell gives the seconds until live, and read and write p99 during the
+build in ms. The write p99 of the next 10 s is in brackets. Host wait is how long the virtual cores waited for the host's.
+
+| Source; machine; peak, thousands; host wait, s | Plain | Unique | Plain | Unique | Plain | Unique |
+|---|---|---|---|---|---|---|
+| Before; 1; 452; 13 | 3.4; 25; 71 | 27.5; 51; 1,835 (3,113) | 5.8; 16; 90 | 3.5; 11; 48 (213) | 1.5; 8; 20 | 3.1; 19; 47 (190) |
+| After; 1; 484; 3 | 1.3; 20; 32 | 2.7; 13; 36 (13) | 2.0; 4; 20 | 3.5; 8; 27 (56) | 1.8; 8; 25 | 1.9; 10; 18 (14) |
+| Before; 1; 483; 8 | 1.7; 9; 24 | 4.4; 20; 45 (1,229) | 2.3; 10; 32 | 4.7; 32; 137 (680) | 1.7; 6; 20 | 3.1; 22; 262 (549) |
+| After; 1; 471; 29 | 1.6; 12; 21 | 23.2; 162; 565 (762) | 3.2; 12; 32 | 3.8; 32; 40 (190) | 3.1; 24; 46 | 12.6; 42; 303 (311) |
+| Before; 1; 527; 2 | 2.0; 8; 31 | 2.2; 9; 27 (75) | 2.1; 19; 29 | 2.6; 15; 44 (324) | 1.5; 8; 9 | 2.3; 11; 35 (78) |
+| After; 1; 471; 13 | 2.2; 11; 25 | 3.6; 17; 44 (201) | 2.9; 20; 48 | 7.1; 32; 307 (303) | 3.4; 16; 60 | 5.1; 42; 106 (377) |
 
 ## Rejected on paper
 
