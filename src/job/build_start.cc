@@ -45,6 +45,13 @@ bool Builder::Resume() {
     Abandon();
     return false;
   }
+  // Replay has completed those that were kept: see store/finished_indexes.h.
+  const auto exists = [&](store::Prefix target) { return snapshot->FindOwner(target) != nullptr; };
+  if (std::ranges::count_if(saved->targets, exists) > std::ssize(unfinished)) {
+    LogInfo("job {} starts again, since a crash took back the drop of an index", work_.job);
+    Abandon();
+    return false;
+  }
   if (saved->phase == Phase::kScan && std::ranges::any_of(unfinished, [&](const auto& target) {
         return snapshot->Scan(target.prefix).Valid();
       })) {

@@ -139,5 +139,36 @@ TEST_P(ShortBuildTest, AnotherHistoryNeverGetsItsTables) {
   check(restarted);
 }
 
+// Replay completes the index that was kept, and the checkpoint still speaks of both.
+TEST(ShortBuild, ACrashTakesBackTheDropOfOneOfItsIndexes) {
+  for (const std::string dropped : {"firm", "tags"}) {
+    for (const int rounds : {1, 2}) {  // The flush comes in the merge, or in the drain.
+      const Log log(Scenarios()[0]);
+      Node node(log, LoadedDisk(log));
+      node.Open();
+      node.ApplyThrough(log.last());
+      const job::Options options{.threads = 2, .checkpoint_interval = std::chrono::minutes(5)};
+      job::MemoryPool memory(options.memory_bytes);
+      job::Throttle throttle;
+      job::Progress progress;
+      const job::Environment env{node.store(), options, memory, throttle, progress};
+      const job::Work work = job::MakePlan(*node.store().Current(), {}).work.at(0);
+      job::Builder builder(env, work);
+      for (int round = 0; round < rounds; ++round) ASSERT_TRUE(builder.Advance());
+      node.store().Barrier();
+      node.Change(catalog::DropIndexes{kNs, {dropped}});
+      while (builder.Advance()) {
+      }
+      builder.Close();
+
+      Node restarted(log, node.disk().Image(Crash::kSyncedOnly));
+      restarted.Open();
+      ASSERT_EQ(restarted.store().Current()->position(), log.last());
+      restarted.StartJobs();
+      restarted.FinishAndCheck(log.last());
+    }
+  }
+}
+
 }  // namespace
 }  // namespace underway::crash
