@@ -6,9 +6,10 @@ SHORT_LOG = ["--log-retention-mb", "1"]
 WRITTEN_BYTES = 6_000_000
 
 
-def fill(members):
-    for first in range(0, WRITTEN_BYTES // 1000, 100):
-        members.client.shop.c.insert_many({"_id": first + n, "pad": "x" * 1000} for n in range(100))
+def fill(members, batch=100):
+    for first in range(0, WRITTEN_BYTES // 1000, batch):
+        ids = range(first, first + batch)
+        members.client.shop.c.insert_many({"_id": n, "pad": "x" * 1000} for n in ids)
     log = members.members[0].dir / "log"
     wait_until(lambda: len(list(log.glob("*.log"))) < 12, "the log to be trimmed")
     return log / "history"
@@ -16,7 +17,8 @@ def fill(members):
 
 def test_trimmed_segments_are_compressed_and_outlast_a_crash(make_set):
     members = make_set(1, [*SHORT_LOG, "--history-hours", "1"])
-    history = fill(members)
+    # After a slow sync the log itself compresses larger writes, and such a segment stays as it is.
+    history = fill(members, batch=2)
     wait_until(lambda: {path.suffix for path in history.iterdir()} == {".zst"}, "compression")
     files = set(history.glob("*.zst"))
     assert len(files) > 10

@@ -44,6 +44,7 @@ def test_names_swapped_beside_a_listing_leave_other_collections_alone(make_set, 
                 old, new = to_swap.pop(0)
                 shop[old].rename(new)
             mirror.wait_until(lambda: "b_1" in copy.a.index_information())
+            mirror.wait_until(lambda: "a_1" in copy.b.index_information())
 
     with watched_mirror(make_mirror, source, target, before) as mirror:
         listed.clear()

@@ -39,7 +39,7 @@ def test_a_leader_reaches_the_members_that_it_is_cut_off_from_through_another(ma
     for member in far:
         member.wait_until_serving()
         assert member.client.shop.scans.count_documents({}) == 1
-        assert f"the link with {member.address} is down" in leader.log()
+        await_log(leader, f"the link with {member.address} is down")  # With its next report.
 
     for member in members.members:
         shutil.rmtree(member.env["FAULTS"], ignore_errors=True)
