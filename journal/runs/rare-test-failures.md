@@ -4,3 +4,38 @@ Release 0.6.0 failed its final CI twice, each time on a rare race, after it had 
 
 **The question:** which tests fail about once in 5 to 50 runs? Whole CI runs on 32 cores have left it open. One takes about 25 minutes, so that
 machine cannot repeat it often enough. About 60 machines of 8 cores can run each test some 50 times in half an hour.
+
+## The runs
+
+These checks are model-run. Sixty machines of 8 cores repeated the suites for 33 minutes, with the source of `b7e16344` and with the files in random order. Each ran 1.3 to 1.7 times
+as many end-to-end tests for each core as CI does, and 3.5 times as many unit suites. Skipped tests are not counted, and the simulator was left out.
+
+| Suite | Build | Runs | Runs of each | Failures |
+|---|---|---|---|---|
+| End-to-end and fault tests | Release | 88,217 | About 60 | 3 |
+| | Address sanitizer | 50,269 | About 34 | 4 |
+| | Thread sanitizer, CI's selection | 6,514 | About 22 | 0 |
+| Known issues, which must fail | Release | 1,302 | 42 | None passed |
+| Stock clients | Release | 1,260 | 42 | 0 |
+| Unit and crash suites, by process | Release | 1,503 | 7 or more | 0 |
+| | Address sanitizer | 736 | About 9 | 0 |
+| | Thread sanitizer | 420 | About 5 | 2 |
+
+On 8 cores of the 32-core machine, three more runs of the end-to-end tests passed, and so did 15 runs of the dashboard's tests under the address sanitizer.
+
+## What failed
+
+| Test | Failures | Cause | Outcome |
+|---|---|---|---|
+| `test_short_builds_and_patches_survive_replay` | 1 of 99 | A restarted member stopped on an internal check | [KB1180](../bugs/kb1180-resumed-build-beside-a-completed-index.md), fixed |
+| `test_long_requests_queue_up_to_a_limit_and_starve_no_short_one` | 1 of 95 | The race that had failed CI. These binaries did not have its fix | [KB1170](../bugs/kb1170-burst-refused-beside-free-threads.md), fixed |
+| `test_a_leader_reaches_the_members_that_it_is_cut_off_from_through_another` | 2 of 94 | A leader uses a bridge at once, but logs it only with its next report of links | The test waits for the same line |
+| `test_names_swapped_beside_a_listing_leave_other_collections_alone` | 2 of 94 | The test released a listing once two of three renames were mirrored, so the mirror could rightly list the spare name | It waits for the third. With that rename delayed, the old test fails and the new one passes |
+| `test_trimmed_segments_are_compressed_and_outlast_a_crash` | 1 of 95 | After a slow sync the log compresses some writes itself, and the history keeps a mostly compressed segment as it is. Twelve runs left 19 to 332 KB | Its writes are now too small for the log to compress. Four runs left 45 to 48 KB, and the limit is still 600 KB |
+| Any test that starts a member | 5 in a first attempt of four minutes, which the table above leaves out | These machines give outgoing connections ports from 16384, which the harness also gave to members | The harness stays below the machine's own range |
+| `FailedWriteTest.OneFailureCostsTimeAndNothingElse/MigrateBack`, thread sanitizer | 1 of 5 | A reported race on an error's text. Both accesses are `rocksdb::Status::CopyState`, one within a failed ingest and one within a write | Not settled. RocksDB is not instrumented, and the report was not shown to be true or false |
+| The first share of `job_test`, thread sanitizer | 1 of 5 | The process ended with no message. That share peaks at 16.5 GB, and seven suites ran in 32 GB, so it probably ran out of memory. Its exit code was not kept | Nothing changed. The test in which it ended then passed 40 runs, and 18 under the sanitizer |
+
+The three changed tests and KB1170's then passed 13 runs each on the fixed source, which is too few to show a change in such rates.
+
+Three of these faults appeared only once in about 95 runs, so others that are as rare have probably been missed. Source that changed after `b7e16344` was not repeated at this scale.
