@@ -36,6 +36,6 @@ On 8 cores of the 32-core machine, three more runs of the end-to-end tests passe
 | `FailedWriteTest.OneFailureCostsTimeAndNothingElse/MigrateBack`, thread sanitizer | 1 of 5 | A reported race on an error's text. Both accesses are `rocksdb::Status::CopyState`, one within a failed ingest and one within a write | Not settled. RocksDB is not instrumented, and the report was not shown to be true or false |
 | The first share of `job_test`, thread sanitizer | 1 of 5 | The process ended with no message. That share peaks at 16.5 GB, and seven suites ran in 32 GB, so it probably ran out of memory. Its exit code was not kept | Nothing changed. The test in which it ended then passed 40 runs, and 18 under the sanitizer |
 
-The three changed tests and KB1170's then passed 13 runs each on the fixed source, which is too few to show a change in such rates.
+The three changed tests and KB1170's then passed 15 runs each on the fixed source, which is too few to show a change in such rates.
 
 Three of these faults appeared only once in about 95 runs, so others that are as rare have probably been missed. Source that changed after `b7e16344` was not repeated at this scale.
