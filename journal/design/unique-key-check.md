@@ -66,6 +66,28 @@ build in ms. The write p99 of the next 10 s is in brackets. Host wait is how lon
 | After; 1; 471; 29 | 1.6; 12; 21 | 23.2; 162; 565 (762) | 3.2; 12; 32 | 3.8; 32; 40 (190) | 3.1; 24; 46 | 12.6; 42; 303 (311) |
 | Before; 1; 527; 2 | 2.0; 8; 31 | 2.2; 9; 27 (75) | 2.1; 19; 29 | 2.6; 15; 44 (324) | 1.5; 8; 9 | 2.3; 11; 35 (78) |
 | After; 1; 471; 13 | 2.2; 11; 25 | 3.6; 17; 44 (201) | 2.9; 20; 48 | 7.1; 32; 307 (303) | 3.4; 16; 60 | 5.1; 42; 106 (377) |
+| After; 2; 495; 11 | 1.7; 12; 25 | 7.5; 16; 46 (44) | 5.1; 13; 83 | 11.2; 21; 71 (133) | 3.3; 8; 55 | 6.8; 29; 190 (213) |
+| Before; 2; 488; 5 | 1.5; 8; 39 | 2.6; 11; 31 (483) | 1.7; 6; 17 | 2.2; 13; 40 (31) | 2.1; 10; 34 | 4.1; 17; 207 (532) |
+| After; 2; 502; 23 | 2.0; 19; 40 | 15.5; 111; 225 (557) | 3.2; 16; 38 | 3.9; 103; 33 (84) | 2.1; 8; 25 | 3.1; 14; 49 (76) |
+| Before; 2; 516; 2 | 1.6; 12; 25 | 3.3; 11; 30 (549) | 2.6; 11; 47 | 2.1; 13; 32 (137) | 2.0; 7; 35 | 3.3; 20; 30 (186) |
+| After; 2; 442; 82 | 3.4; 68; 117 | 15.7; 737; 500 (1,540) | 4.5; 121; 64 | 15.1; 573; 950 (2,196) | 5.2; 141; 87 | 18.9; 1360; 236 (256) |
+| Before; 2; 453; 11 | 1.8; 12; 45 | 7.9; 51; 303 (1,032) | 2.8; 11; 42 | 3.6; 26; 58 (1,065) | 2.5; 12; 48 | 3.3; 20; 49 (688) |
+
+The first machine was unclear, so the second ran the two in the opposite order. No set had an election or a wrong answer, and every audit passed.
+
+| Median and range of all eighteen | Before | After |
+|---|---|---|
+| A plain build, s | 2.0 (1.5-5.8) | **3.0** (1.3-5.3) |
+| A unique build, s | 3.3 (2.1-28) | **6.9** (2.0-23) |
+| Its read p99, ms | 18 (9.1-51) | **32** (7.7-1,360) |
+| Write p99 in the next 10 s, ms | 508 (31-3,113) | 207 (13-2,196) |
+| Read p99 then, ms | 7.5 (3.4-21) | **14** (2.8-389) |
+
+**Builds were slower with the change in five pairs of six.** The host wait was higher in the same five, so the host may be to blame. But it followed the change when the order was reversed.
+Normal read p99 was often higher before any unique index existed, which points away from the check itself. The new list pins index memtables and tables on every member, and first touches of
+memory make a virtual core wait. So **the next thing to compare is the members' memory**, which these runs did not keep. The cause is not known.
+
+Our mistake was to take the change after the shorter runs, which had no flat-out step and no plain builds.
 
 ## Rejected on paper
 
