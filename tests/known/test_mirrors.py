@@ -1,5 +1,6 @@
 """The write blocks and the pause of mirrors."""
 
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -93,3 +94,25 @@ def test_a_failed_finish_that_is_late_leaves_the_next_ones_block(make_set, make_
         passed.set()
         lifted.wait(TIMEOUT)
     assert [error["code"] for error in replies[0].get("writeErrors", [])] == [BLOCKED]
+
+
+@known_bug("KB1140", "a run that wakes after its finish has failed lifts the block out of turn")
+def test_a_run_that_stood_still_leaves_another_mirrors_block(make_set, make_mirror):
+    old, one = make_set(1, kind=MongoSet), make_set(1, name="one")
+    for name in ("first", "second"):
+        old.client[name].c.insert_one({})
+    second = make_mirror(old, make_set(1, name="two"), "--db", "second").start().following()
+    blocks, frozen = old.client.config.user_writes_critical_sections, threading.Event()
+
+    def before(command):
+        if "listCollections" in command and not frozen.is_set() and blocks.find_one():
+            frozen.set()
+            first.process.send_signal(signal.SIGSTOP)
+
+    with watched_mirror(make_mirror, old, one, before, "--db", "first") as first:
+        first.try_finish()
+        second.finish()
+        first.process.send_signal(signal.SIGCONT)
+        first.following().stop()
+    reply = old.client.second.command("insert", "c", documents=[{}])
+    assert [error["code"] for error in reply.get("writeErrors", [])] == [BLOCKED]
