@@ -41,8 +41,10 @@ Log::Log(Scenario scenario) : scenario_(std::move(scenario)) {
   Change(catalog::CreateCollection{kNs, scenario_.from});
   Change(catalog::CommitJob{
       Change(catalog::StartBuild{kNs, {test::Spec("status", R"({"status": 1})")}}).back()});
-  writes_.emplace(1, collection(), kIds);
-  Extend(kIds);
+  // Slices end where blocks of runs begin, and the usual size gives too few to be sure of three.
+  const int ids = scenario_.by_slices ? 2 * kIds : kIds;
+  writes_.emplace(1, collection(), ids);
+  Extend(ids);
   loaded_ = last();
 
   if (scenario_.build) AddBuild();
