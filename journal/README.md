@@ -91,7 +91,7 @@ The lists below say what each design note decided.
 - [Serving requests in rounds](design/request-rounds.md): A network thread does like work together, and keeps memory on one core.
 - [Cheaper requests](design/cheaper-requests.md): Shapes are parsed and planned once, and writes keep the heads of index groups current.
 - [The write lane](design/write-lane.md): A round's writes gather, and share one log entry.
-- [The leader's check of a unique key](design/unique-key-check.md): It asks the filters directly, since an iterator for each key made writes fall behind.
+- [The leader's check of a unique key](design/unique-key-check.md): Asking the filters directly nearly halved its cost, but builds were slower, so that was reverted.
 - [Hot documents in transactions](design/hot-counters.md): Why a lock is held until the commit is known.
 - [Updates of large documents](design/large-updates.md): Their blocks are reused, and their copies remain.
 - [Pushing back](design/overload.md): A queue is limited to what its measured rate clears in the delay allowed.

@@ -1,5 +1,7 @@
 # The leader's check of a unique key
 
+Commit `a19ff918` made the check cheaper. **It was reverted**, because builds were slower with it in [longer runs](#the-manuals-command).
+
 ## The problem
 
 At 60,000 writes and 300,000 reads a second, [writes fell half a second behind](../runs/release-0.6.0-at-peak.md) once a unique index was live. Three writes in four

@@ -80,10 +80,6 @@ class Database {
   // does not throw for a read that is refused.
   engine::Outcome Find(Family family, engine::FamilyLookup::Search& search, Epoch epoch,
                        rocksdb::PinnableSlice& value);
-  // Only for FamilyLookup::MayHold.
-  const engine::FamilyLookup& index_lookup() const {
-    return *lookups_[static_cast<size_t>(Family::kIndexes)];
-  }
   engine::ValueCache& values() { return values_; }
   uint64_t cached_value_bytes() const { return values_.bytes(); }
   // The number of steps that have ended.
