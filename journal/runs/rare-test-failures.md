@@ -33,9 +33,17 @@ On 8 cores of the 32-core machine, three more runs of the end-to-end tests passe
 | `test_names_swapped_beside_a_listing_leave_other_collections_alone` | 2 of 94 | The test released a listing once two of three renames were mirrored, so the mirror could rightly list the spare name | It waits for the third. With that rename delayed, the old test fails and the new one passes |
 | `test_trimmed_segments_are_compressed_and_outlast_a_crash` | 1 of 95 | After a slow sync the log compresses some writes itself, and the history keeps a mostly compressed segment as it is. Twelve runs left 19 to 332 KB | Its writes are now too small for the log to compress. Four runs left 45 to 48 KB, and the limit is still 600 KB |
 | Any test that starts a member | 5 in a first attempt of four minutes, which the table above leaves out | These machines give outgoing connections ports from 16384, which the harness also gave to members | The harness stays below the machine's own range |
-| `FailedWriteTest.OneFailureCostsTimeAndNothingElse/MigrateBack`, thread sanitizer | 1 of 5 | A reported race on an error's text. Both accesses are `rocksdb::Status::CopyState`, one within a failed ingest and one within a write | Not settled. RocksDB is not instrumented, and the report was not shown to be true or false |
+| `FailedWriteTest.OneFailureCostsTimeAndNothingElse/MigrateBack`, thread sanitizer | 1 of 5 | A reported race on an error's text. Both accesses are `rocksdb::Status::CopyState`, one within a failed ingest and one within a write | Suppressed, for the reason below |
 | The first share of `job_test`, thread sanitizer | 1 of 5 | The process ended with no message. That share peaks at 16.5 GB, and seven suites ran in 32 GB, so it probably ran out of memory. Its exit code was not kept | Nothing changed. The test in which it ended then passed 40 runs, and 18 under the sanitizer |
 
 The three changed tests and KB1170's then passed 15 runs each on the fixed source, which is too few to show a change in such rates.
+
+The reported race was traced by reading RocksDB 7.8.3. With `unordered_write`, a write copies the background error without the mutex, once it has seen the atomic flag `is_db_stopped_`.
+The failed ingest sets that flag after it has written the error, so the two reported accesses are ordered, by an atomic that the sanitizer cannot see. One true race remains in RocksDB, and the
+suppression would hide it: a second, more severe error can replace the text during the copy. The store has already stopped by then. That race was not seen.
+
+`MigrationCutTest.EveryCutRecoversExactly/BySlices` failed once in a whole CI run on an overloaded machine. Every cut recovered, but none fell in a middle slice, which the test requires.
+Slices end where the blocks of runs begin, and the documents gave only five distinct such places in 240 probes. Probably that run had fewer, but no probe repeated it.
+The scenario now has twice the documents, which gave 7 to 10 places in 120 probes. Its assertions are unchanged.
 
 Three of these faults appeared only once in about 95 runs, so others that are as rare have probably been missed. Source that changed after `b7e16344` was not repeated at this scale.
