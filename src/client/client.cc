@@ -62,7 +62,10 @@ bson::Document Client::Exchange(const std::string& address, std::string_view dat
 
   // Out of the map while in use, so that a failure closes it.
   std::unique_ptr<Connection> connection = std::move(connections_[address]);
-  if (!connection || connection->IsClosed()) connection = LogIn(*topology_, address);
+  if (!connection || connection->IsClosed()) {
+    connection = LogIn(*topology_, address);
+    if (on_connect_) on_connect_();
+  }
   connection->Send(message, Clock::now() + topology_->uri().selection_timeout);
   bson::Document reply(connection->Receive([&] {
     CheckStop();

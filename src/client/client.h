@@ -59,6 +59,8 @@ class Client {
   bson::Document Write(std::string_view database, bson::View command, Statements statements);
   // Goes on in the session with this UUID, and numbers its writes from after `last_write`.
   void JoinSession(std::string_view uuid, int64_t last_write);
+  // `check` runs after each new connection is made, and before it is used. It throws to refuse it.
+  void OnConnect(std::function<void()> check) { on_connect_ = std::move(check); }
   // One attempt on one member, whatever its role.
   bson::Document RunOn(const std::string& address, std::string_view database, bson::View command);
 
@@ -90,6 +92,7 @@ class Client {
   std::shared_ptr<const Topology> topology_;
   std::map<std::string, std::unique_ptr<Connection>> connections_;
   std::stop_token stop_;
+  std::function<void()> on_connect_;
   bson::Document session_ = NewSessionId();
   int64_t transactions_ = 0;
   ClusterClock clock_;

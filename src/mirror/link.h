@@ -37,16 +37,19 @@ struct Set {
   std::shared_ptr<const client::Topology> topology;
   bool is_underway = false;
   std::string name;
-  std::string id;              // Tells it from any other set.
-  int64_t force = 0;           // Changes whenever it is forced.
-  int64_t clock_ahead_ms = 0;  // Of this machine's. For display.
+  std::string id;                    // Tells it from any other set.
+  int64_t force = 0;                 // Changes whenever it is forced.
+  int64_t clock_ahead_ms = 0;        // Of this machine's. For display.
+  std::function<void()> on_connect;  // Of each of its links. See Witness.
 };
 
 // Not thread-safe: each thread has links of its own.
 class Link : public client::Client {
  public:
   explicit Link(const Set& set, std::stop_token stop = {})
-      : Client(set.topology, std::move(stop)), set_(set) {}
+      : Client(set.topology, std::move(stop)), set_(set) {
+    OnConnect(set.on_connect);
+  }
 
   const Set& set() const { return set_; }
   // Throws Halt if an empty or restored set has taken its addresses. Call it between reading the

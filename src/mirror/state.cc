@@ -43,11 +43,14 @@ void Fields(Pair& pair, auto&& field) {
 void Fields(Contents& contents, auto&& field) {
   field("pairs", contents.pairs);
   field("users", contents.users);
+  field("userSums", contents.user_sums);
+  field("names", contents.names);
 }
 
 void Fields(Checkpoint& checkpoint, auto&& field) {
   field("time", checkpoint.time);
   field("tokens", checkpoint.tokens);
+  field("sourceCount", checkpoint.source_count);
 }
 
 void Fields(Status& status, auto&& field) {

@@ -80,12 +80,18 @@ struct Pair {
 struct Contents {
   std::vector<Pair> pairs;
   std::set<std::string> users;  // The ids of those in the target that came from the source.
+  // The checksums of those users, as the mirror has written them or is about to.
+  std::set<uint64_t> user_sums;
+  // Of the target's collections and views that are the mirror's. Each is saved before it is made.
+  // Release 0.6.0 saved neither these nor the checksums.
+  std::set<std::string> names;
 };
 
 // Every change before it has reached the target, or is among what the saved Contents leave to do.
 struct Checkpoint {
   uint64_t time = 0;                   // Of the last change, or of the start.
   std::vector<bson::Document> tokens;  // Of each change stream. None at the start.
+  int64_t source_count = 0;            // See Witness.
 };
 
 // For display, and to show that `run` is alive.
