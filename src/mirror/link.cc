@@ -102,6 +102,7 @@ void Link::AddPass(std::string_view pass, bson::Builder& command) const {
 void Link::Change(std::string_view database, bson::Builder& command) {
   AddPass(pass_, command.Open("writeConcern").Add("w", "majority").Close());
   if (check_pass_) check_pass_(*this);
+  if (guard_) guard_(*this);
   Run(database, command.Finish());
 }
 
@@ -120,8 +121,11 @@ bson::Document Link::WriteEach(std::string_view verb, const Namespace& ns,
                                client::Statements statements) {
   bson::Builder command = Command(verb, ns.collection);
   command.Add("ordered", false).Add("bypassDocumentValidation", true);
-  // The mirror's own records outlast its block.
-  AddPass(Scope().Covers(ns.database) ? pass_ : "", command.Add("bypassEmptyTsReplacement", true));
+  // The mirror's own records outlast its block. MongoDB knows this field only from 7.0.13 on.
+  const bool mirrored = Scope().Covers(ns.database);
+  if (mirrored) command.Add("bypassEmptyTsReplacement", true);
+  AddPass(mirrored ? pass_ : "", command);
+  if (mirrored && guard_) guard_(*this);
   in_doubt_ = true;
   bson::Document reply = Write(ns.database, command.Finish(), statements);
   in_doubt_ = false;

@@ -14,6 +14,7 @@ namespace {
 void PlanWayBack(Link& source, const Control& outward, Plan& plan) {
   plan.kind = Plan::Kind::kWayBack;
   plan.control.returns = true;
+  plan.control.scope.except = plan.control.left_out = outward.scope.except;
   plan.start_time = outward.agreed_at;
   plan.contents = LoadRecord<Contents>(source, outward.id);
   const bool one_firm = !outward.scope.where.empty();
@@ -163,7 +164,7 @@ void NoteLimitsOfBlock(Link& source, Plan& plan) {
 }
 
 void Check(Link& source, Link& target, const Options& options, Plan& plan) {
-  const Listing originals = List(source, options.scope);
+  const Listing originals = List(source, plan.control.SourceScope());
   if (plan.kind == Plan::Kind::kFresh) {
     const Listing copies = List(target, options.scope);
     if (options.scope.where.empty()) SpareTargetsOwn(originals, copies, plan.control.scope);

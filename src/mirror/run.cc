@@ -5,6 +5,7 @@
 #include "mirror/copier.h"
 #include "mirror/cutover.h"
 #include "mirror/indexer.h"
+#include "mirror/pause.h"
 #include "mirror/reporter.h"
 #include "mirror/schema.h"
 #include "mirror/users.h"
@@ -67,7 +68,7 @@ class Runner {
     }
   }
 
-  bool has_blocked() const { return pause_ && pause_->blocks_source; }
+  bool has_blocked() const { return static_cast<bool>(pause_); }
 
  private:
   Link Owned(Link target) const {
@@ -101,24 +102,15 @@ class Runner {
       enforcing_ = false;
       indexer_.Invalidate(enforcing_);
     }
-    if (control_.stage != Stage::kStopping) {
-      if (control_.blocks_source || has_blocked())
-        ReleaseSource(source_, target_, own_.id, has_blocked());
-      pause_.reset();
-    } else if (!pause_ || pause_->number != control_.pauses || pause_->time == 0) {
-      StopSource();
-    }
+    pause_.Follow(control_);
+    if (control_.stage == Stage::kStopping && pause_.time() == 0) StopSource();
   }
 
   void StopSource() {
-    if (!pause_ || pause_->number != control_.pauses)
-      pause_ = {control_.pauses, Clock::now(), control_.blocks_source};
-    const uint64_t time = source_.SetBlock(control_.SourceBlock());
+    if (const auto refusal = pause_.Block(control_)) return GiveUp(*refusal);
     CopyWriteResults();
     if (HasJobs(source_, own_.scope)) return GiveUp("a job began in the source just then");
-    if (source_.set().is_underway && OthersBlock(source_, own_)) return GiveUp(kNotTheWriter);
-    // A build may have committed in between.
-    pause_->time = source_.set().is_underway ? source_.CommittedTime() : time;
+    pause_.NoteStopped();
     list_at_ = {};
   }
 
@@ -127,7 +119,7 @@ class Runner {
   }
 
   void TakeChanges() {
-    if (!feed_) feed_.emplace(source_.set(), own_.scope, checkpoint_);
+    if (!feed_) feed_.emplace(source_.set(), own_.SourceScope(), checkpoint_);
     std::optional<Changes> changes;
     try {
       changes = feed_->Take(copier_.scanning() || Clock::now() >= list_at_ ? 0ms : kIdleWait);
@@ -160,7 +152,7 @@ class Runner {
   // The result of a $out is copied as it grows, so that its rename leaves little to do. The pause
   // fails that $out. One firm's block does not, and such a move follows no rename, so it waits.
   Listing ListOriginals() {
-    Listing originals = List(source_, {.database = own_.scope.database});
+    Listing originals = List(source_, own_.SourceScope());
     pause_ ? source_.CheckNothingUndone() : source_.CheckIdentity();
     if (!own_.scope.where.empty()) {
       awaits_output_ = EraseUnfinishedOutputs(source_.set(), originals);
@@ -221,22 +213,22 @@ class Runner {
     if (control_.stage == Stage::kStopping) return Conclude(equal);
     if (control_.stage == Stage::kComparing && equal && close && !awaits_output_ &&
         !HasJobs(source_, own_.scope)) {
+      if (const auto refusal = pause_.Prepare(control_)) return GiveUp(*refusal);
       CopyWriteResults();
       MoveTo(Stage::kReady, [](Control&) {});
     }
   }
 
   void Conclude(bool equal) {
-    if (checkpoint_.time > pause_->time && own_.scope.where.empty()) {
+    if (checkpoint_.time > pause_.time() && own_.scope.where.empty()) {
       GiveUp(
           "the source took a write in spite of its block. MongoDB lets the roles root and "
           "restore through, so give applications other users");
     } else if (awaits_output_) {
       GiveUp("a $out began in the source just then");
-    } else if (equal && passed_ >= pause_->time && !copier_.has_unwritten()) {
+    } else if (equal && passed_ >= pause_.time() && !copier_.has_unwritten()) {
       Agree();
-    } else if (Clock::now() - pause_->began >
-               std::chrono::milliseconds(control_.longest_pause_ms)) {
+    } else if (pause_.overdue()) {
       GiveUp(kPauseTooLong);
     }
   }
@@ -248,6 +240,7 @@ class Runner {
     MoveTo(Stage::kStopping, [](Control&) {});
     if (control_.stage != Stage::kStopping || control_.revision != revision) return;
     target_.CheckNothingUndone();
+    if (const auto refusal = pause_.Seal(control_)) return GiveUp(*refusal);
     MoveTo(Stage::kAgreed,
            [time = target_.CommittedTime()](Control& now) { now.agreed_at = time; });
   }
@@ -285,13 +278,6 @@ class Runner {
     reporter_.Report(std::move(status), as_of_ms_);
   }
 
-  struct Pause {
-    int64_t number = 0;
-    Clock::time_point began;
-    bool blocks_source = false;
-    uint64_t time = 0;  // Every write of the source is before it. 0 until that is known.
-  };
-
   const Options& options_;
   const Display& display_;
   const std::stop_token stop_;
@@ -317,7 +303,7 @@ class Runner {
   bool enforcing_ = false;        // Unique indexes, for that comparison.
   bool may_have_strays_ = false;  // A build makes its collection again if that has just gone.
   bool awaits_output_ = false;
-  std::optional<Pause> pause_;
+  Pause pause_{source_, target_};
 };
 
 }  // namespace
@@ -336,7 +322,7 @@ bool Run(const Set& source_set, const Set& target_set, const Plan& plan, const O
       const auto is_own = [&](const Control& now) { return now.epoch == own.epoch; };
       FailFinish(source, target, own.id,
                  stop.stop_requested() ? "`mirror run` was stopped" : error.what(), is_own);
-      if (runner && runner->has_blocked()) ReleaseSource(source, target, own.id, /*was_late=*/true);
+      if (runner && runner->has_blocked()) ReleaseSource(source, target, own.id);
       OpenTarget(target, own.id);
     } catch (const Error& second) {
       if (runner && runner->has_blocked()) {
@@ -348,7 +334,6 @@ bool Run(const Set& source_set, const Set& target_set, const Plan& plan, const O
     return false;
   }
   OpenTarget(target, own.id);
-  EndPassedPause(source, own.id);
   return true;
 }
 

@@ -3,7 +3,6 @@
 #include "bson/compare.h"
 #include "bson/json.h"
 #include "bson/record.h"
-#include "collation/spec.h"
 
 namespace underway::mirror {
 
@@ -13,6 +12,7 @@ void Fields(Control& control, auto&& field) {
   field("sourceId", control.source_id);
   field("sourceName", control.source_name);
   field("scope", control.scope);
+  field("leftOut", control.left_out);
   field("returns", control.returns);
   field("epoch", control.epoch);
   field("stage", control.stage);
@@ -26,47 +26,9 @@ void Fields(Control& control, auto&& field) {
   field("removed", control.removed);
 }
 
-void Fields(Pair& pair, auto&& field) {
-  field("ns", pair.ns);
-  field("source", pair.source_uuid);
-  field("target", pair.target_uuid);
-  field("shared", pair.shared);
-  field("uncopied", pair.uncopied);
-  field("unwritten", pair.unwritten);
-  field("heldExpiry", pair.held_expiry);
-  field("indexed", pair.indexed);
-  field("documents", pair.documents);
-  field("copied", pair.copied);
-  collation::RecordField(pair.collator, field);
-}
-
-void Fields(Contents& contents, auto&& field) {
-  field("pairs", contents.pairs);
-  field("users", contents.users);
-  field("userSums", contents.user_sums);
-  field("names", contents.names);
-}
-
-void Fields(Checkpoint& checkpoint, auto&& field) {
-  field("time", checkpoint.time);
-  field("tokens", checkpoint.tokens);
-  field("sourceCount", checkpoint.source_count);
-}
-
-void Fields(Status& status, auto&& field) {
-  field("copying", status.copying);
-  field("activity", status.activity);
-  field("done", status.done);
-  field("total", status.total);
-  field("secondsLeft", status.seconds_left);
-  field("changes", status.changes);
-  field("lag", status.lag_ms);
-  field("saved", status.saved_ms);
-}
-
 namespace {
 
-constexpr int32_t kVersion = 1;
+constexpr int32_t kVersion = 2;  // Release 0.6.0 would strip the fields that it does not know.
 constexpr std::string_view kCollection = "underway_mirror";
 constexpr std::string_view kLatest = "latest";  // An earlier control record has its mirror's id.
 
@@ -128,8 +90,7 @@ bool Control::Moves(const Scope& other) const {
 }
 
 catalog::WriteBlock Control::SourceBlock() const {
-  return {.name = fmt::format("{}-{}", id, pauses),
-          .scope = {.database = scope.database, .where = scope.where}};
+  return {.name = fmt::format("{}-{}", id, pauses), .scope = SourceScope()};
 }
 
 bool Control::HasSet(const catalog::WriteBlock& block) const {
@@ -215,6 +176,10 @@ template void SaveRecord(Link&, const std::string&, const Status&);
 void Authorize(Link& target, const Control& control) {
   target.UsePass(control.TargetBlock().Pass(),
                  [control](Link& link) { CheckOwner(control, LoadControl(link)); });
+  if (target.set().is_underway || !control.returns) return;
+  target.GuardWrites([](Link& link) {
+    if (link.Blocks().empty()) throw Halt("the target's write block was lifted");
+  });
 }
 
 void TakeSession(Link& target, const Control& control, size_t session) {

@@ -11,9 +11,8 @@
 #include <string>
 #include <vector>
 
-#include "collation/fwd.h"
 #include "mirror/link.h"
-#include "mirror/ranges.h"
+#include "mirror/records.h"
 
 namespace underway::mirror {
 
@@ -34,6 +33,7 @@ struct Control {
   bool passed() const { return stage == Stage::kAgreed || stage == Stage::kFinished; }
   std::string Describe() const;
   bool Moves(const Scope& other) const;
+  Scope SourceScope() const { return {scope.database, left_out, scope.where}; }
   catalog::WriteBlock TargetBlock() const { return {id, epoch, scope, /*incoming=*/true}; }
   catalog::WriteBlock SourceBlock() const;
   // Whether it is the source's block of this or an earlier pause.
@@ -43,9 +43,10 @@ struct Control {
   int64_t revision = 0;
   std::string source_id;
   std::string source_name;
-  Scope scope;           // It leaves out what the target had before.
-  bool returns = false;  // It is the way back of another mirror.
-  int64_t epoch = 0;     // Of the one process that may write to the target.
+  Scope scope;                       // It leaves out what the target had before.
+  decltype(Scope::except) left_out;  // Those of its exceptions that are the source's own.
+  bool returns = false;              // It is the way back of another mirror.
+  int64_t epoch = 0;                 // Of the one process that may write to the target.
   Stage stage = Stage::kRunning;
   int64_t comparisons = 0;  // How often the stage has become kComparing,
   int64_t pauses = 0;       // and kStopping.
@@ -55,55 +56,6 @@ struct Control {
   uint64_t agreed_at = 0;      // The target's cluster time.
   bool reported = false;       // `finish` has said that it passed.
   bool removed = false;        // The source's copy may be gone.
-};
-
-// A collection of the source, and its copy.
-struct Pair {
-  bool operator==(const Pair&) const = default;
-
-  std::string ns;
-  std::string source_uuid;
-  std::string target_uuid;
-  bool shared = false;  // The copy has other firms' documents.
-  std::vector<Range> uncopied;
-  std::vector<bson::Document> unwritten;    // The {_id}s that a unique index has refused so far.
-  std::vector<bson::Document> held_expiry;  // For collMod, to turn its TTL indexes on at the end.
-  bool indexed = false;                     // Its indexes have been built once.
-  int64_t documents = 0;                    // For display, like the next.
-  int64_t copied = 0;
-  // What decides whether two `_id`s are the same. MongoDB finds one only under the collection's
-  // default collation. A move of one firm, which is between Underway sets, always uses the simple
-  // one.
-  const collation::Collator* collator = nullptr;
-};
-
-struct Contents {
-  std::vector<Pair> pairs;
-  std::set<std::string> users;  // The ids of those in the target that came from the source.
-  // The checksums of those users, as the mirror has written them or is about to.
-  std::set<uint64_t> user_sums;
-  // Of the target's collections and views that are the mirror's. Each is saved before it is made.
-  // Release 0.6.0 saved neither these nor the checksums.
-  std::set<std::string> names;
-};
-
-// Every change before it has reached the target, or is among what the saved Contents leave to do.
-struct Checkpoint {
-  uint64_t time = 0;                   // Of the last change, or of the start.
-  std::vector<bson::Document> tokens;  // Of each change stream. None at the start.
-  int64_t source_count = 0;            // See Witness.
-};
-
-// For display, and to show that `run` is alive.
-struct Status {
-  bool copying = true;
-  std::string activity;
-  int64_t done = 0;  // Documents, of the copy or the comparison.
-  int64_t total = 0;
-  std::optional<int64_t> seconds_left;
-  int64_t changes = 0;  // That this process has followed.
-  int64_t lag_ms = 0;
-  int64_t saved_ms = 0;
 };
 
 // Of the target's latest mirror.
