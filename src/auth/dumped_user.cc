@@ -10,6 +10,18 @@ namespace underway::auth {
 
 using bson::Field;
 
+bool IsInMongoDb(const Role& role) {
+  return role.name != "admin" && role.name != "archive" && role.name != "readWriteDocuments";
+}
+
+void RefuseCustomRoles(const User& of_mongodb) {
+  for (const Role& role : of_mongodb.roles) {
+    if (IsInMongoDb(role)) continue;
+    Fail(Code::kRoleNotFound, "{}@{} is a custom role, and Underway's role of that name is another",
+         role.name, role.database);
+  }
+}
+
 bson::Document Dump(const User& user) {
   constexpr uint8_t kUuid = 4;
   const Credential& credential = user.credential;
@@ -44,6 +56,8 @@ User FromDump(bson::View dumped) {
     const bson::View role = ToDocument(element);
     user.roles.emplace_back(ToString(Field(role, "role")), ToString(Field(role, "db")));
   }
+  // Only MongoDB makes such credentials.
+  if (!ToDocument(Field(dumped, "credentials"))["SCRAM-SHA-1"].missing()) RefuseCustomRoles(user);
   return user;
 }
 

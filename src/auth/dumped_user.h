@@ -6,6 +6,11 @@
 namespace underway::auth {
 
 inline constexpr int32_t kDumpedSchemaVersion = 5;
+inline constexpr size_t kMaxUsers = 1'000;  // That a set takes.
+
+// Whether MongoDB has a built-in role of that name. If not, the name may be a custom role's there.
+bool IsInMongoDb(const Role& role);
+void RefuseCustomRoles(const User& of_mongodb);
 
 bson::Document Dump(const User& user);
 // All but its uuid. Throws if it has anything that a User cannot hold, such as an unknown role.

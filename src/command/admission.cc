@@ -9,6 +9,7 @@
 #include "command/fetch_first.h"
 #include "command/service.h"
 #include "command/transactions.h"
+#include "command/trusted_collections.h"
 #include "member/member.h"
 #include "write/transactions.h"
 #include "write/writer.h"
@@ -285,6 +286,7 @@ void Admit(Call& call) {
   }
   if (!call.service().Spares(call)) call.service().CheckRunning();
   Authorize(call);
+  if (call.request().database == auth::kAdminDatabase) GuardTrusted(call);
   AuditRequest(call);
   if ((kind == Kind::kRead || kind == Kind::kWrite) && call.acknowledged() &&
       call.client().connection().late()) {

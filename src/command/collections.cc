@@ -10,6 +10,7 @@
 #include "command/service.h"
 #include "command/sources.h"
 #include "command/system_collections.h"
+#include "command/trusted_collections.h"
 #include "command/views.h"
 #include "command/writes.h"
 #include "filter/filter.h"
@@ -72,6 +73,7 @@ std::string WritableNamespace(const Call& call, const bson::Element& field) {
   if (!IsName(ns)) Fail(Code::kInvalidNamespace, "invalid namespace: '{}'", ns);
   catalog::CheckNamespace(ns);
   call.Require(auth::Level::kWrite, DatabaseOf(ns));
+  RequireChangeOfTrusted(call, ns);
   return std::string(ns);
 }
 
@@ -139,7 +141,10 @@ void ListCollections(Call& call) {
     }
     found.push_back(std::move(entry));
   };
+  // A dump fails at a collection that it may list but not read.
+  const bool sees_trusted = call.Allows(auth::Level::kBackup, auth::kAdminDatabase);
   for (const store::CollectionView& collection : call.snapshot()->collections(prefix)) {
+    if (!sees_trusted && IsTrusted(collection.definition().ns)) continue;
     offer(DescribeCollection(collection, set_hash));
   }
   const catalog::Catalog& catalog = call.snapshot()->catalog();

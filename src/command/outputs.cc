@@ -11,6 +11,7 @@
 #include "command/merge_stage.h"
 #include "command/output_writer.h"
 #include "command/service.h"
+#include "command/trusted_collections.h"
 #include "command/writes.h"
 #include "index/spec.h"
 #include "member/member.h"
@@ -238,6 +239,7 @@ Task Parse(Call& call) {
                : replaces                                 ? auth::Level::kWrite
                                                           : auth::Level::kEdit,
                DatabaseOf(task.into));
+  RequireChangeOfTrusted(call, task.into);
   RequireSetVersion7(call, stage.name);
   return task;
 }

@@ -10,6 +10,7 @@
 #include "command/key_proof.h"
 #include "command/roles.h"
 #include "command/service.h"
+#include "command/trusted_collections.h"
 #include "command/writes.h"
 #include "member/member.h"
 #include "store/snapshot.h"
@@ -17,13 +18,13 @@
 namespace underway::command {
 namespace {
 
+using auth::kMaxUsers;
 using auth::Level;
 using auth::Role;
 using auth::User;
 
 constexpr std::chrono::seconds kFollowersPatience{5};
 constexpr std::chrono::milliseconds kFollowersSlice{100};
-constexpr size_t kMaxUsers = 1'000;
 constexpr int64_t kMaxDumpedBytes = 16 << 20;
 constexpr size_t kMaxRoles = 256;
 constexpr size_t kMaxNameBytes = 256;
@@ -218,16 +219,18 @@ struct DumpedUsers {
 };
 
 DumpedUsers ReadDumped(const store::CollectionView* users, const store::CollectionView* roles,
-                       std::string_view database) try {
+                       bson::View given, std::string_view database) try {
   ForEachDumped(roles, database, [](bson::View role) {
     Unsupported(fmt::format("restoring the custom role {}", bson::ToJson(role["_id"])));
   });
   DumpedUsers dumped;
-  ForEachDumped(users, database, [&](bson::View document) {
+  const auto add = [&](bson::View document) {
     const User user = CheckedFromDump(document);
     dumped.by_id[User::Id(user.database, user.name)] = user;
     CheckUserCount(dumped.by_id.size());
-  });
+  };
+  ForEachDumped(users, database, add);
+  for (const bson::Element& user : given) add(ToDocument(user));
   return dumped;
 } catch (const Error& error) {
   return {.error = error};
@@ -241,23 +244,40 @@ void SetUsers(Call& call, const std::shared_ptr<std::vector<catalog::SetUser>>& 
   });
 }
 
+void CheckNoneLost(Call& call, const DumpedUsers& dumped, std::string_view database) {
+  for (const std::string& id : call.service().users().staged().Take(database)) {
+    if (dumped.error || dumped.by_id.contains(id)) continue;
+    Fail(Code::kConflictingOperationInProgress,
+         "no user was restored, because another restore has dropped the staged user {}. Repeat "
+         "this one, and restore users one dump at a time",
+         id);
+  }
+}
+
 // All are checked before any is changed. With `drop` they replace those that exist, though the
-// caller is never dropped.
+// caller is never dropped, and nobody is if there are none: their collection may have been lost.
+//
+// Each change is an entry of its own. Drops come after the users that replace them, and the
+// caller's change comes last, since it may take away a role that the others are checked against.
 void MergeUsers(Call& call, DumpedUsers dumped) {
-  if (dumped.error) throw Error(*dumped.error);
   const std::string_view database = ToString(call.arguments()["db"]);
-  const bool drop = call.arguments().Flag("drop") && call.arguments().Has("tempUsersCollection");
+  if (call.arguments().Has("tempUsersCollection")) CheckNoneLost(call, dumped, database);
+  if (dumped.error) throw Error(*dumped.error);
+  const bool drop = call.arguments().Flag("drop") && !dumped.by_id.empty();
   const auto changes = std::make_shared<std::vector<catalog::SetUser>>();
+  std::string caller;
   size_t kept = 0;
   for (const auto& [id, record] : call.snapshot()->catalog().users) {
     const User before = User::Decode(record);
+    if (before.uuid == call.owner()) caller = id;
     std::optional<User> after;
     if (auto found = dumped.by_id.extract(id)) {
       after = std::move(found.mapped());
       after->uuid = before.uuid;
     }
-    const bool replaced = drop && (database.empty() || before.database == database) &&
-                          (after || before.uuid != call.owner());
+    const bool replaced =
+        after ? drop || call.arguments().Has("users")
+              : drop && (database.empty() || before.database == database) && id != caller;
     if (replaced) changes->push_back(Replacement(call, before, after));
     if (!replaced || after) ++kept;
   }
@@ -266,18 +286,30 @@ void MergeUsers(Call& call, DumpedUsers dumped) {
     user.uuid = RandomBytes(kUuidBytes);
     changes->push_back({.id = id, .record = RecordOf(call, user)});
   }
+  std::ranges::stable_sort(*changes, {}, [&](const catalog::SetUser& change) {
+    return std::pair(change.id == caller, !change.record);
+  });
   if (!changes->empty()) SetUsers(call, changes);
 }
 
-// mongorestore puts a dump's users and roles into two collections, and then sends this.
+// mongorestore puts a dump's users and roles into two collections, and then sends this. A mirror
+// gives `users` instead, which are added or changed in place.
 void RestoreUsers(Call& call) {
   const auto named = [&](std::string_view field) {
-    return call.snapshot()->Find(call.arguments().Optional(field, bson::ToString).value_or(""));
+    const std::string_view ns = call.arguments().Optional(field, bson::ToString).value_or("");
+    if (!ns.empty() && !IsTrusted(ns)) {
+      Fail(Code::kInvalidNamespace,
+           "lesser roles can write to {}: use a name in admin that begins with tempusers or "
+           "temproles",
+           ns);
+    }
+    return call.snapshot()->Find(ns);
   };
   const auto read = [snapshot = call.snapshot(), users = named("tempUsersCollection"),
                      roles = named("tempRolesCollection"),
+                     given = bson::Document(call.arguments().Array("users")),
                      database = std::string(ToString(call.arguments()["db"]))] {
-    return ReadDumped(users, roles, database);
+    return ReadDumped(users, roles, given, database);
   };
   call.service().parse_pool().Post(
       [read, next = call.Await<DumpedUsers>(MergeUsers)] { next(read()); });
@@ -385,7 +417,7 @@ std::vector<Command> UserCommands() {
        RestoreUsers,
        Kind::kChange,
        Need::kAdmin,
-       {"tempUsersCollection", "tempRolesCollection", "db", "drop"},
+       {"tempUsersCollection", "tempRolesCollection", "users", "db", "drop"},
        "",
        kOnAdmin},
       {"rolesInfo", RolesInfo, Kind::kLocal, Need::kLogin, {"showPrivileges", "showBuiltinRoles"}},

@@ -14,6 +14,7 @@
 
 #include "catalog/change.h"
 #include "member/member.h"
+#include "member/staged_users.h"
 #include "raft/entry.h"
 
 namespace underway::member {
@@ -29,6 +30,8 @@ class Users {
   // is none.
   std::shared_ptr<const bson::Document> Find(std::string_view id) const;
 
+  StagedUsers& staged() { return staged_; }
+
  private:
   struct Logged {
     raft::LogPoint point;
@@ -42,6 +45,7 @@ class Users {
   mutable std::mutex mutex_;
   std::vector<Logged> logged_;  // In log order. Changing it takes both locks.
   std::atomic<Position> last_logged_;
+  StagedUsers staged_;
 };
 
 }  // namespace underway::member

@@ -33,6 +33,9 @@ def dumped(database, name, password, role="read"):
     }
 
 
+OF_MONGODB = dumped("admin", "any", "any")["credentials"] | {"SCRAM-SHA-1": {}}
+
+
 def restore(client, users, **options):
     client.admin.tempusers.drop()
     client.admin.tempusers.insert_many(users)
@@ -68,6 +71,7 @@ def test_restored_users_log_in_and_are_dumped_as_they_came(shared_set, db):
         ({"authenticationRestrictions": [{"clientSource": ["127.0.0.2"]}]}, "Restrictions"),
         ({"credentials": {"SCRAM-SHA-1": {}}}, "SCRAM-SHA-256"),
         ({"user": ""}, "name"),
+        ({"roles": [{"role": "admin", "db": "admin"}], "credentials": OF_MONGODB}, "custom role"),
         ({"user": "root", "db": "admin"}, "demote"),
     ],
 )
@@ -101,6 +105,80 @@ def test_only_an_administrator_of_everything_reads_or_restores_users(shared_set,
     assert list(db.client.admin.list_collections(filter=named))
     with refused(naming="usersInfo"):
         db.client.admin.system.users.delete_many({})
+
+
+@pytest.mark.parametrize("name", ["tempusers", "temproles", "underway_mirror"])
+def test_lesser_roles_reach_no_collection_that_the_system_trusts(shared_set, db, name):
+    """KB1355"""
+    roles = [{"role": "readWriteAnyDatabase", "db": "admin"}]
+    db.command("createUser", "app", pwd="one", roles=roles)
+    app = shared_set.new_client(username="app", password="one", authSource=db.name)
+    admin, root = app.admin, db.client.admin
+    root[name].drop()
+    root[name].insert_one({"_id": "secret"})
+    root.create_collection("inner", viewOn=name)
+    root.create_collection("outer", viewOn="own", pipeline=[{"$unionWith": "inner"}])
+    admin.own.insert_one({})
+    into = {"db": "admin", "coll": name}
+    for attempt in (
+        admin[name].find_one,
+        admin.outer.find_one,
+        admin[name].drop,
+        lambda: admin[name].insert_one({}),
+        lambda: admin[name].find_one_and_delete({}),
+        lambda: admin[name].create_index("at", expireAfterSeconds=0),
+        lambda: admin.command("explain", {"find": name}),
+        lambda: admin.own.aggregate([{"$unionWith": name}]),
+        lambda: admin.own.aggregate([{"$unionWith": name}, {"$out": "copy"}]),
+        lambda: admin.own.aggregate([{"$lookup": {"from": "inner", "pipeline": [], "as": "a"}}]),
+        lambda: admin.create_collection("view", viewOn=name),
+        lambda: app[db.name].c.aggregate([{"$out": into}]),
+        lambda: app[db.name].c.aggregate([{"$merge": {"into": into}}]),
+        lambda: admin.own.rename(name, dropTarget=True),
+        lambda: admin[name].rename("mine"),
+    ):
+        with refused(13):
+            attempt()
+    assert name not in admin.list_collection_names()
+    assert list(root[name].find()) == [{"_id": "secret"}]
+    for each in (name, "inner", "outer", "own"):
+        root[each].drop()
+    db.command("dropUser", "app")
+
+
+def test_users_are_not_taken_from_an_ordinary_collection(db):
+    with refused(73, "lesser roles"):
+        db.client.admin.command("_mergeAuthzCollections", tempUsersCollection="admin.any", db="")
+
+
+def test_a_restore_that_changes_its_own_user_changes_all(make_set, tmp_path):
+    """KB1368"""
+    client = make_locked_set(make_set, tmp_path, 1).client
+    client.admin.command("createUser", "later", pwd="one", roles=[])
+    client.admin.command("createUser", "zzz", pwd="one", roles=[])
+    own = client.admin.system.users.find_one({"user": "root"}, {"userId": 0})
+    client.admin.command("grantRolesToUser", "root", roles=["backup"])
+    dump = [dumped("admin", "billing", "two"), own]
+    restore(client, dump, db="", drop=True)
+    assert users_of(client.admin) == dump
+
+
+@pytest.mark.parametrize("other_staged", [False, True])
+def test_a_restore_whose_staged_users_are_gone_changes_none(db, other_staged):
+    """KB1369"""
+    admin, present = db.client.admin, [dumped(db.name, "a", "one")]
+    restore(db.client, present, db=db.name)
+    admin.tempusers.insert_one(dumped(db.name, "b", "two"))
+    admin.tempusers.drop()
+    if other_staged:
+        restore(db.client, [dumped("rival", "c", "three")], db="rival")
+        db.client.rival.command("dropUser", "c")
+    merge = {"_mergeAuthzCollections": 1, "tempUsersCollection": "admin.tempusers"}
+    with refused(117, "another restore"):
+        admin.command(merge, db=db.name, drop=True)
+    admin.command(merge, db=db.name, drop=True)  # As for a dump with no users.
+    assert users_of(db) == present
+    db.command("dropUser", "a")
 
 
 @pytest.mark.parametrize("name", ["config", "local"])
