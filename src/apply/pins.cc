@@ -26,11 +26,23 @@ void Pins::Clear() {
   for (std::deque<Pin>& pins : pins_) pins.clear();
 }
 
+size_t Pins::DropIdle(Clock::duration idle,
+                      const std::function<bool(const store::Snapshot&)>& match) {
+  const std::lock_guard lock(mutex_);
+  const Clock::time_point since = Clock::now() - idle;
+  size_t dropped = 0;
+  for (std::deque<Pin>& pins : pins_) {
+    dropped += std::erase_if(
+        pins, [&](const Pin& pin) { return pin.used <= since && match(*pin.snapshot); });
+  }
+  return dropped;
+}
+
 std::shared_ptr<const store::Snapshot> Pins::Find(Position position) const {
   const std::lock_guard lock(mutex_);
   for (const std::deque<Pin>& pins : pins_) {
     const auto pin = std::ranges::lower_bound(pins, position, {}, &Pin::position);
-    if (pin != pins.end() && pin->position() == position) return pin->snapshot;
+    if (pin != pins.end() && pin->position() == position) return pin->Use();
   }
   return nullptr;
 }
@@ -40,7 +52,7 @@ std::shared_ptr<const store::Snapshot> Pins::FindSince(Position position) const 
   const std::deque<Pin>& pins = pins_[1];
   const bool serves = !pins.empty() && pins.back().position() >= position &&
                       pins.back().expiry > Clock::now() + std::chrono::minutes(5);
-  return serves ? pins.back().snapshot : nullptr;
+  return serves ? pins.back().Use() : nullptr;
 }
 
 Deadline Pins::NextExpiry() const {

@@ -7,6 +7,7 @@
 #include <chrono>
 #include <condition_variable>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -26,6 +27,8 @@ class Pins {
 
   void Add(const effect::Pin& pin, std::shared_ptr<const store::Snapshot> snapshot);
   void Clear();
+  // Drops those that match, unless they were added or found within `idle`. Returns their number.
+  size_t DropIdle(Clock::duration idle, const std::function<bool(const store::Snapshot&)>& match);
   std::shared_ptr<const store::Snapshot> Find(Position position) const;
   // The newest for sessions, if it is at or after `position` and has five minutes left.
   std::shared_ptr<const store::Snapshot> FindSince(Position position) const;
@@ -33,9 +36,14 @@ class Pins {
  private:
   struct Pin {
     Position position() const { return snapshot->position(); }
+    const std::shared_ptr<const store::Snapshot>& Use() const {
+      used = Clock::now();
+      return snapshot;
+    }
 
     std::shared_ptr<const store::Snapshot> snapshot;
     Deadline expiry;
+    mutable Clock::time_point used = Clock::now();
   };
 
   void Expire(const std::stop_token& stop);

@@ -143,6 +143,21 @@ void Cursors::CloseAll(const Match& match) {
   CloseWhere([&](const Entry& entry) { return match(*entry.cursor); });
 }
 
+size_t Cursors::CloseOlderHalf(Position position) {
+  std::vector<Position> old;
+  std::unique_lock lock(mutex_);
+  for (const auto& [id, entry] : entries_) {
+    const Cursor& cursor = *entry.cursor;
+    if (!cursor.changes && cursor.position < position) old.push_back(cursor.position);
+  }
+  lock.unlock();
+  if (old.empty()) return 0;
+  std::ranges::sort(old);
+  return CloseWhere([middle = old[(old.size() - 1) / 2]](const Entry& entry) {
+    return !entry.cursor->changes && entry.cursor->position <= middle;
+  });
+}
+
 // They stay listed, so that a getMore can say why it fails.
 void Cursors::FreeEnded() {
   std::vector<std::unique_ptr<query::Stream>> freed;  // Destroyed outside the lock.

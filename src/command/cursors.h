@@ -80,6 +80,8 @@ class Cursors {
   // A batch in progress on a cursor that these close fails. Close returns whether it closed one.
   bool Close(int64_t id, const Match& match = nullptr);
   void CloseAll(const Match& match);
+  // Of the cursors that keep a snapshot from before `position`. Returns how many it closed.
+  size_t CloseOlderHalf(Position position);
   void Expire(Clock::time_point now);
 
   size_t open() const;

@@ -55,6 +55,7 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
     topology_->Tick();
     ReleaseHungClients();
     read_relief_.Tick();
+    snapshot_relief_.Tick();
     unconfirmed_logins_.Confirm();
     outputs_.Sweep();
   });

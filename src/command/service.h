@@ -18,6 +18,7 @@
 #include "command/listing_fence.h"
 #include "command/outputs.h"
 #include "command/read_relief.h"
+#include "command/snapshot_relief.h"
 #include "command/topology.h"
 #include "command/write_numbers.h"
 #include "member/users.h"
@@ -122,6 +123,7 @@ class Service {
   ListingFence listing_fence_;
   CommitQuorums commit_quorums_;
   ReadRelief read_relief_{*this};
+  SnapshotRelief snapshot_relief_{*this};
 
   mutable std::mutex clients_mutex_;
   std::unordered_set<Client*> clients_;

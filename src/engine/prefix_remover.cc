@@ -1,6 +1,5 @@
 #include "engine/prefix_remover.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <rocksdb/convenience.h>
 
 #include <deque>
@@ -49,14 +48,8 @@ bool HoldsAny(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const rocksd
 
 }  // namespace
 
-void PrefixRemover::Remove(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
+void PrefixRemover::Unlink(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
                            const std::set<uint32_t>& prefixes) {
-  rocksdb::CompactRangeOptions options;
-  options.exclusive_manual_compaction = false;
-  options.allow_write_stall = true;
-  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
-  SetGarbage(prefixes);
-  const absl::Cleanup done = [this] { SetGarbage({}); };
   std::deque<KeysOfPrefix> all;
   std::vector<rocksdb::RangePtr> ranges;
   for (const uint32_t prefix : prefixes) {
@@ -64,17 +57,23 @@ void PrefixRemover::Remove(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
     ranges.emplace_back(&keys.begin, &keys.end);
   }
   // All at once: each edit of the set of tables costs time for every table that stays.
-  const auto unlink = [&] {
-    Require(rocksdb::DeleteFilesInRanges(&db, family, ranges.data(), ranges.size()),
-            "free dropped data");
-  };
-  unlink();
-  for (const KeysOfPrefix& each : all) {
+  Require(rocksdb::DeleteFilesInRanges(&db, family, ranges.data(), ranges.size()),
+          "free dropped data");
+}
+
+void PrefixRemover::Remove(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
+                           const std::set<uint32_t>& prefixes) {
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.allow_write_stall = true;
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
+  for (const uint32_t prefix : prefixes) {
+    const KeysOfPrefix each(prefix);
     // A compaction that was already running can carry keys past both steps, so look again.
     for (bool large = TakesSpace(db, family, each);
          large || HoldsAny(db, family, each.begin, each.end); large = false) {
       Require(db.CompactRange(options, family, &each.begin, &each.end), "free dropped data");
-      unlink();
+      Unlink(db, family, prefixes);
     }
   }
 }

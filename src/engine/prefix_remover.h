@@ -13,9 +13,15 @@ namespace underway::engine {
 
 class PrefixRemover : public rocksdb::CompactionFilter {
  public:
-  // The keys must be in no memtable, and nothing may read or write them. One call at a time.
-  void Remove(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
-              const std::set<uint32_t>& prefixes);
+  // Every compaction drops these until the next call, whatever snapshots exist. So the keys must be
+  // in no memtable, and nothing may read or write them.
+  void SetGarbage(std::set<uint32_t> prefixes);
+  // Both are for some of that garbage. The first needs no room, and frees only whole tables beneath
+  // level 0.
+  static void Unlink(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
+                     const std::set<uint32_t>& prefixes);
+  static void Remove(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
+                     const std::set<uint32_t>& prefixes);
 
   const char* Name() const override { return "underway.garbage"; }
   Decision FilterV2(int level, const rocksdb::Slice& key, ValueType type,
@@ -23,8 +29,6 @@ class PrefixRemover : public rocksdb::CompactionFilter {
                     std::string* skip_until) const override;
 
  private:
-  void SetGarbage(std::set<uint32_t> prefixes);
-
   mutable std::mutex mutex_;
   std::set<uint32_t> garbage_;
   std::atomic<bool> any_ = false;

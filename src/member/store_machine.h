@@ -30,7 +30,7 @@ class StoreMachine final : public replica::StateMachine {
   runtime::DiskLedger& ledger() override { return *store_.ledger(); }
   void UpdateLedger() override { store_.UpdateLedger(); }
   bool FreeDeleted(const std::function<uint64_t()>& room) override {
-    return store_.FreeDeleted(room);
+    return store_.FreeDeleted(room, ledger().pressure());
   }
   int LeastSetVersion() override { return store_.LeastSetVersion(); }
   void Sync() override { store_.Barrier(); }

@@ -79,10 +79,10 @@ bool Replica::Congested() const {
 
 std::optional<Error> Replica::RefusalToGrow() const {
   if (!driver_->tracker_.set_is_full()) return std::nullopt;
-  return Error(Code::kOutOfDiskSpace,
-               "the set's disks are nearly full, so it takes no inserts or updates: delete or drop "
-               "data, or add space");
+  return NearlyFull("it takes no inserts or updates: delete or drop data, or add space");
 }
+
+Room Replica::room() const { return driver_->tracker_.room_of_majority(); }
 
 int Replica::set_version() const { return std::max<int>(driver_->set_version_, kSetVersion6); }
 

@@ -70,6 +70,7 @@ class Replica {
   bool Congested() const;
   // The error for a write that may add data, while the disks are nearly full. One atomic load.
   std::optional<Error> RefusalToGrow() const;
+  Room room() const;  // See RoomOfMajority.
   // The set version: what every member reads. It is replicated, and never falls. One atomic load.
   int set_version() const;
   // Whether every member reads the entries and messages of `version`. One atomic load.

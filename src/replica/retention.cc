@@ -10,13 +10,16 @@ namespace underway::replica {
 namespace {
 
 using runtime::Claim;
+using runtime::Pressure;
 
 constexpr std::chrono::milliseconds kInterval{200};
 constexpr std::chrono::seconds kFreeingInterval{1};
+constexpr std::chrono::seconds kRoomyFreeingInterval{15};
 // Each segment of 64 MiB is an open file, so the log takes a sixteenth of those allowed.
 constexpr uint64_t kBytesPerDescriptor = 4 << 20;
 // A history no longer than this is quick to replay, with its builds.
 constexpr uint64_t kShortHistoryBytes = 16 << 20;
+constexpr uint64_t kTrickleShare = 32;
 constexpr uint64_t kFlushSlackBytes = 2 << 20;
 // The memtables may hold this much even on a full disk, so that deletes and drops are applied.
 constexpr uint64_t kLeastFlushableBytes = 1 << 20;
@@ -76,13 +79,17 @@ void Retention::InBackground(const char* name, std::atomic<bool>& running,
   if (!resources_.threads.Spawn(name, run)) running = false;
 }
 
-// With writes refused, nothing else would flush the deletes or compact them.
+// Compactions follow writes, so nothing else would free dead data once those are refused or rare.
 void Retention::FreeDeleted() {
-  const auto room = [this] {
-    return resources_.threads.Sleep({}) ? ledger_.Room(Claim::kCompactions) : 0;
+  // Until writes are refused, it must not be what refuses them.
+  const auto room = [this]() -> uint64_t {
+    if (!resources_.threads.Sleep({})) return 0;
+    if (ledger_.pressure() == Pressure::kFull) return ledger_.Room(Claim::kCompactions);
+    const uint64_t owed = owed_;
+    return std::max(ledger_.Room(Claim::kBegunJobs), owed) - owed;
   };
-  while (tight_ && resources_.threads.Sleep({}) && resources_.machine.FreeDeleted(room)) {
-    sweeping_ = true;
+  while (resources_.threads.Sleep({}) && resources_.machine.FreeDeleted(room)) {
+    sweeping_ = ledger_.pressure() == Pressure::kFull;
   }
   sweeping_ = false;
   resources_.threads.Sleep(kFreeingInterval);
@@ -105,6 +112,21 @@ Position Retention::HeldByAll() const {
   for (const MemberStatus& member : tracker_.status().members)
     held = std::min(held, member.durable);
   return held;
+}
+
+// Copies of deleted documents leave the room to free those. If that is lacking, they get a trickle.
+Room Retention::MeasureRoom(uint64_t unapplied) const {
+  const auto within = [&](uint64_t bytes, Claim claim) {
+    const uint64_t log_disk =
+        resources_.options.free_bytes(resources_.directory.log) + resources_.history.bytes();
+    if (resources_.directory.LogIsApart()) {
+      bytes = std::min(bytes, runtime::DiskLedger::RoomIn(log_disk, claim));
+    }
+    return bytes - std::min(bytes, unapplied);
+  };
+  const uint64_t deletes = within(ledger_.RoomAtBest(Claim::kLog), Claim::kLog);
+  return {within(ledger_.RoomAtBest(Claim::kWrites), Claim::kWrites), deletes,
+          std::max(within(ledger_.RoomBesideRewrite(), Claim::kLog) / 2, deletes / kTrickleShare)};
 }
 
 void Retention::MeasureSpace(const raft::Status& status) {
@@ -133,11 +155,17 @@ void Retention::MeasureSpace(const raft::Status& status) {
   if (lacks(Claim::kWrites)) resources_.options.make_room();
   const bool is_short = lacks(Claim::kWrites);
   tracker_.ReportShortOfSpace(is_short);
+  tracker_.ReportRoom(MeasureRoom(unapplied));
   tight_ = lacks(Claim::kOldLog);
   room_ = std::max(ledger_.Room(Claim::kOldLog), owed) - owed;
-  if (!is_short) return;
+  owed_ = owed;
+  ledger_.SetPressure(is_short ? Pressure::kFull : tight_ ? Pressure::kTight : Pressure::kNone);
   // A compaction frees nothing that a checkpoint still links, so it would only use up the room.
-  checkpoints_.Limit(ledger_.RoomForCheckpoints());
+  if (is_short) checkpoints_.Limit(ledger_.RoomForCheckpoints());
+  if (!tight_ && Clock::now() < freed_at_ + kRoomyFreeingInterval) return;
+  freed_at_ = Clock::now();
+  std::error_code none;
+  if (!is_short && !std::filesystem::is_empty(resources_.directory.outgoing, none) && !none) return;
   InBackground("free-deleted", freeing_, [this] { FreeDeleted(); });
 }
 

@@ -7,7 +7,7 @@
 // What it trims joins the history, which is kept for Options::history_time as far as room allows.
 //
 // It also acts for the log in the ledger of disk space, and tells the set when this member is short
-// of space. The history gives way first, then the log, and then what was deleted.
+// of space. The history gives way first, then the log, and then dead data.
 //
 // Trimming never waits for a flush, so what is not yet flushed is bounded by the store's memtables.
 // What is not yet applied is bounded by refusing writes on a leader, and entries on a follower.
@@ -55,6 +55,7 @@ class Retention {
   void FreeDeleted();
   uint64_t FlushableBytes() const;
   uint64_t KeptBytes() const;
+  Room MeasureRoom(uint64_t unapplied) const;
   void MeasureSpace(const raft::Status& status);
   void Trim(const raft::Status& status, Position needed);
   size_t KeepAsHistory(const log::Log& log, Position base);
@@ -65,7 +66,9 @@ class Retention {
   Checkpoints& checkpoints_;
   StatusTracker& tracker_;
   runtime::DiskLedger& ledger_ = resources_.machine.ledger();
-  std::atomic<bool> sweeping_ = false;  // FreeDeleted is finding work.
+  std::atomic<bool> sweeping_ = false;  // FreeDeleted is finding work on a full disk.
+  Clock::time_point freed_at_ = Clock::now();
+  std::atomic<uint64_t> owed_ = 0;  // To the writes under way.
   std::atomic<uint64_t> flushable_bytes_ = FlushableBytes();
   Inflow inflow_;
   Position measured_at_ = kMaxPosition;

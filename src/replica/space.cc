@@ -1,8 +1,15 @@
 #include "replica/space.h"
 
+#include <algorithm>
+
 #include "raft/quorum.h"
 
 namespace underway::replica {
+namespace {
+
+constexpr std::string_view kNearlyFull = "the set's disks are nearly full";
+
+}  // namespace
 
 bool SetIsFull(std::span<const MemberStatus> members) {
   size_t voters = 0;
@@ -17,6 +24,30 @@ bool SetIsFull(std::span<const MemberStatus> members) {
     roomy += !member.short_of_space;
   }
   return any_short && roomy < raft::MajorityOf(voters);
+}
+
+Room RoomOfMajority(std::span<const MemberStatus> members, const Room& assumed) {
+  const size_t majority = raft::MajorityOf(std::ranges::count(members, true, &MemberStatus::voter));
+  Room room;
+  std::vector<uint64_t> bytes;
+  for (const auto use : {&Room::writes, &Room::deletes, &Room::copies}) {
+    bytes.clear();
+    for (const MemberStatus& member : members) {
+      if (member.voter && member.reachable) bytes.push_back(member.room.value_or(assumed).*use);
+    }
+    std::ranges::sort(bytes, std::greater());
+    if (bytes.size() >= majority) room.*use = bytes[majority - 1];
+  }
+  return room;
+}
+
+Error NearlyFull(std::string_view consequence) {
+  return {Code::kOutOfDiskSpace, fmt::format("{}, so {}", kNearlyFull, consequence)};
+}
+
+bool IsNearlyFull(const Error& error) {
+  return error.code() == Code::kOutOfDiskSpace &&
+         std::string_view(error.what()).starts_with(kNearlyFull);
 }
 
 std::vector<MemberId> JoinersWithoutRoom(std::vector<MemberStatus> members) {

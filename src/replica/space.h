@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/error.h"
 #include "replica/status.h"
 
 namespace underway::replica {
@@ -13,6 +14,14 @@ namespace underway::replica {
 // reachable and have room are no majority. A minority that runs out only stops itself.
 // They are refused too while a copy could not end otherwise, for want of room on its donor.
 bool SetIsFull(std::span<const MemberStatus> members);
+
+// What a majority of the voters can take. One that does not say is taken to have `assumed`. There
+// is no limit while no majority is in reach, since nothing commits then.
+Room RoomOfMajority(std::span<const MemberStatus> members, const Room& assumed);
+
+// Refuses a write that has logged nothing, unlike the other errors of its code.
+Error NearlyFull(std::string_view consequence);
+bool IsNearlyFull(const Error& error);
 
 // The members without a vote whose vote would make the set full. One that has not yet told of its
 // disk is taken to be short of space.

@@ -42,7 +42,8 @@ class StateMachine {
   // Of the disk that it is stored on. UpdateLedger enters its needs there. Any thread.
   virtual runtime::DiskLedger& ledger() = 0;
   virtual void UpdateLedger() = 0;
-  // One step towards giving back the space of what was deleted, within what `room` says is left.
+  // One step towards giving back the space of dead data, as far as the ledger's pressure calls for
+  // it, and within what `room` says is left.
   // Returns false if there is nothing more to try. Any thread, one call at a time.
   virtual bool FreeDeleted(const std::function<uint64_t()>& room) = 0;
   // The set version that its contents call for, if it began as a copy. Else 0.

@@ -23,6 +23,13 @@ enum class State : uint8_t {
 // "PRIMARY", "SECONDARY" and so on, as replSetGetStatus spells them.
 std::string_view StateName(State state);
 
+// The bytes that a member's disks can take.
+struct Room {
+  uint64_t writes = UINT64_MAX;  // Of inserts and updates.
+  uint64_t deletes = UINT64_MAX;
+  uint64_t copies = UINT64_MAX;  // Of those, for what deletes keep of their documents.
+};
+
 struct MemberStatus {
   MemberId id;
   bool voter = true;       // False while a new member catches up, and for a learner.
@@ -50,6 +57,7 @@ struct MemberStatus {
   uint64_t store_history_id = 0;  // As its store was at start.
   bool learner = false;           // It is meant to have no vote.
   raft::Placement placement;
+  std::optional<Room> room;  // Releases up to 0.6.0 do not say.
 };
 
 struct CatchUpProgress {

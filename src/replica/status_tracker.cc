@@ -109,6 +109,15 @@ void StatusTracker::ReportAside(std::string reason) {
   aside_reason_ = std::move(reason);
 }
 
+void StatusTracker::ReportRoom(const Room& room) {
+  const std::lock_guard lock(mutex_);
+  room_ = room;
+  const Room majority = RoomOfMajority(status_.members, room);
+  write_room_ = majority.writes;
+  delete_room_ = majority.deletes;
+  copy_room_ = majority.copies;
+}
+
 std::string StatusTracker::AsideReason() const {
   const std::lock_guard lock(mutex_);
   return aside_reason_;
@@ -143,6 +152,8 @@ void StatusTracker::PutGossip(std::string& out) const {
     PutBytes(out, id);
     PutFixed(out, heard.member.clock_ahead_ms);
   }
+  const std::lock_guard lock(mutex_);
+  for (const uint64_t bytes : {room_.writes, room_.deletes, room_.copies}) PutVarint(out, bytes);
 }
 
 void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
@@ -161,6 +172,7 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
   try {
     member = ReadGossip(reader, wall_ms);
     round_trip_ms = ReadRoundTrip(reader, options_.self, member);
+    if (!reader.done()) member.room = Room{reader.Varint(), reader.Varint(), reader.Varint()};
   } catch (const Error&) {
     heard.too_old = true;
     return;

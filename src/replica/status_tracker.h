@@ -30,6 +30,8 @@ class StatusTracker {
   void ReportUnhealthy(bool unhealthy) { unhealthy_ = unhealthy; }
   void ReportSwamped(bool swamped) { swamped_ = swamped; }
   void ReportShortOfSpace(bool is_short) { short_of_space_ = is_short; }
+  // It also renews room_of_majority.
+  void ReportRoom(const Room& room);
   void ReportLastUnboundedCopy(uint64_t collection) { last_unbounded_copy_ = collection; }
   void ReportNeedsStandstill(bool needs) { needs_standstill_ = needs; }
   void ReportAside(std::string reason);
@@ -38,6 +40,7 @@ class StatusTracker {
   void NoteStoreHistory(const History& history) { store_history_ = history; }
   // See SetIsFull. Any thread.
   bool set_is_full() const { return set_is_full_; }
+  Room room_of_majority() const { return {write_room_, delete_room_, copy_room_}; }
   const MajorityClock& clock() const { return clock_; }
 
   void NoteFailedCopies(uint64_t count, std::string last) {
@@ -94,12 +97,15 @@ class StatusTracker {
   std::atomic<bool> short_of_space_ = false;
   std::atomic<bool> needs_standstill_ = false;
   std::atomic<bool> set_is_full_ = false;
+  std::atomic<uint64_t> write_room_ = UINT64_MAX, delete_room_ = UINT64_MAX,
+                        copy_room_ = UINT64_MAX;
   std::atomic<uint64_t> last_unbounded_copy_ = UINT64_MAX;
 
   mutable std::mutex mutex_;
   Status status_;  // The consensus thread reads it without the lock.
   std::vector<std::function<void()>> listeners_;
   std::string aside_reason_;
+  Room room_;
 };
 
 }  // namespace underway::replica

@@ -79,6 +79,14 @@ uint64_t DiskLedger::SweepBytes() const {
 
 uint64_t DiskLedger::RoomForEntries() const { return Beyond(Room(Claim::kFlushes), SweepBytes()); }
 
+// A table is rewritten together with a piece of the one above it. The largest may be yet to come.
+uint64_t DiskLedger::RewriteBytes() const {
+  const uint64_t stored = largest_table_ + std::min(largest_table_.load(), kPieceBytes);
+  return std::max(stored, std::min(need(Claim::kFlushes), kMostFlushedBytes));
+}
+
+uint64_t DiskLedger::RoomBesideRewrite() const { return Beyond(Room(Claim::kLog), RewriteBytes()); }
+
 uint64_t DiskLedger::RoomToFinish() const {
   return Beyond(Room(Claim::kCompactions), SweepBytes() / 2);
 }
@@ -90,10 +98,7 @@ uint64_t DiskLedger::RoomIn(uint64_t available, Claim claim) {
 void DiskLedger::Replenish() {
   if (reserve_file_.empty()) return;
   const std::lock_guard lock(reserve_mutex_);
-  // A table is rewritten together with a piece of the one above it. The largest may be yet to come.
-  const uint64_t stored = largest_table_ + std::min(largest_table_.load(), kPieceBytes);
-  const uint64_t rewritten = std::max(stored, std::min(need(Claim::kFlushes), kMostFlushedBytes));
-  const uint64_t steps = (Line(Claim::kCompactions) + rewritten) / kReserveStepBytes + 1;
+  const uint64_t steps = (Line(Claim::kCompactions) + RewriteBytes()) / kReserveStepBytes + 1;
   const uint64_t wanted = steps * kReserveStepBytes;
   if (wanted > reserved_) {
     const uint64_t possible = reserved_ + Beyond(available_(), kUnreservedBytes);

@@ -32,6 +32,13 @@ enum class Claim : uint8_t {
   kDeletedFiles,  // They give back their space gradually only while there is room.
 };
 
+// How badly the space of dead data is wanted.
+enum class Pressure : uint8_t {
+  kNone,
+  kTight,  // There is no room for old log.
+  kFull,   // There is none for writes.
+};
+
 // What an unprivileged process may still write to the disk that holds `path`.
 uint64_t AvailableBytes(const std::filesystem::path& path);
 
@@ -46,6 +53,10 @@ class DiskLedger {
   // What a claim would give back if it were short.
   void SetHeld(Claim claim, uint64_t bytes) { account(claim).held = bytes; }
 
+  // As last measured.
+  void SetPressure(Pressure pressure) { pressure_ = pressure; }
+  Pressure pressure() const { return pressure_; }
+
   // The free bytes, with the reserve, below which `claim` has no room.
   uint64_t Line(Claim claim) const;
   // What it may write now.
@@ -57,6 +68,8 @@ class DiskLedger {
   uint64_t RoomInPlace(bool at_best = false) const;
   // New entries leave the room to compact in pieces, without which nothing could be freed.
   uint64_t RoomForEntries() const;
+  // What the log may take and still leave the room to rewrite the largest table.
+  uint64_t RoomBesideRewrite() const;
   // A migration in place that has begun may take half of what entries leave, so that it can end.
   uint64_t RoomToFinish() const;
   // What copies and backups may keep of replaced tables, once writes have no room.
@@ -82,6 +95,7 @@ class DiskLedger {
   Account& account(Claim claim) { return accounts_[static_cast<size_t>(claim)]; }
   const Account& account(Claim claim) const { return accounts_[static_cast<size_t>(claim)]; }
   uint64_t SweepBytes() const;
+  uint64_t RewriteBytes() const;
   uint64_t HeldAfter(Claim claim) const;
   uint64_t RoomWith(Claim claim, uint64_t more) const;
   bool Resize(uint64_t bytes);  // The caller holds the lock.
@@ -90,6 +104,7 @@ class DiskLedger {
   const std::filesystem::path reserve_file_;
   std::array<Account, kClaims> accounts_;
   std::atomic<uint64_t> largest_table_ = 0;
+  std::atomic<Pressure> pressure_ = Pressure::kNone;
   std::mutex reserve_mutex_;
   std::atomic<uint64_t> reserved_ = 0;
 };

@@ -553,14 +553,37 @@ void Database::Free(std::span<const Prefix> prefixes) {
   const engine::Postponer::Waiver waiver(postponer_);
   const absl::Cleanup unpin = [this] { RefreshLookups(); };
   std::map<Family, std::set<uint32_t>> by_family;
-  for (const Prefix prefix : prefixes) by_family[prefix.family].insert(prefix.id);
-  for (const auto& [family, ids] : by_family) remover_.Remove(*db_, handle(family), ids);
+  std::set<uint32_t> all;
+  for (const Prefix prefix : prefixes) {
+    by_family[prefix.family].insert(prefix.id);
+    all.insert(prefix.id);
+  }
+  remover_.SetGarbage(std::move(all));
+  for (const auto& [family, ids] : by_family)
+    engine::PrefixRemover::Unlink(*db_, handle(family), ids);
+  RefreshLookups();
+  std::optional<Error> no_room;
+  for (const auto& [family, ids] : by_family) {
+    std::atomic<bool>& lacks_room = lacks_room_to_free_[static_cast<size_t>(family)];
+    try {
+      engine::PrefixRemover::Remove(*db_, handle(family), ids);
+      lacks_room = false;
+    } catch (const Error& error) {
+      if (error.code() != Code::kOutOfDiskSpace) throw;
+      lacks_room = true;
+      no_room = error;
+    }
+  }
+  if (no_room) throw Error(*no_room);
+  remover_.SetGarbage({});
 }
 
-bool Database::SweepTombstones(const std::function<uint64_t()>& room, bool overwrites) {
-  const engine::Postponer::Waiver waiver(postponer_);
+bool Database::Sweep(std::span<const engine::SweptFamily> families,
+                     const engine::Sweeper::Round& round) {
+  std::optional<engine::Postponer::Waiver> waiver;
+  if (round.pressure == runtime::Pressure::kFull) waiver.emplace(postponer_);
   const absl::Cleanup unpin = [this] { RefreshLookups(); };
-  return !stopped_ && sweeper_.Step(*db_, handles_, room, overwrites);
+  return !stopped_ && sweeper_.Step(*db_, families, round);
 }
 
 void Database::RequireRead(const rocksdb::Status& status, Family family) const {

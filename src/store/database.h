@@ -23,7 +23,7 @@
 #include "engine/postponer.h"
 #include "engine/prefix_remover.h"
 #include "engine/small_tables.h"
-#include "engine/tombstone_sweeper.h"
+#include "engine/sweeper.h"
 #include "engine/value_cache.h"
 #include "runtime/timer.h"
 #include "store/column_files.h"
@@ -124,8 +124,12 @@ class Database {
   // Gives back the disk space of prefixes that are in no memtable, and that nothing reads or
   // writes. One call at a time.
   void Free(std::span<const Prefix> prefixes);
-  // See TombstoneSweeper::Step.
-  bool SweepTombstones(const std::function<uint64_t()>& room, bool overwrites);
+  // Whether the last call failed for that. Any compaction then frees a part, so sweeps can do it.
+  bool LacksRoomToFree(Family family) const {
+    return lacks_room_to_free_[static_cast<size_t>(family)];
+  }
+  // See Sweeper::Step.
+  bool Sweep(std::span<const engine::SweptFamily> families, const engine::Sweeper::Round& round);
 
   // Throws for a read that failed, after reporting any damage.
   void RequireRead(const rocksdb::Status& status, Family family) const;
@@ -177,7 +181,8 @@ class Database {
   const uint64_t most_filter_bytes_;
   engine::Postponer postponer_{flush_bytes_};
   engine::PrefixRemover remover_;
-  engine::TombstoneSweeper sweeper_;
+  std::array<std::atomic<bool>, kFamilyCount> lacks_room_to_free_{};
+  engine::Sweeper sweeper_;
   std::unique_ptr<rocksdb::Env> guarded_env_;
   std::optional<ColumnFiles> columns_;
   std::unique_ptr<rocksdb::DB> db_;

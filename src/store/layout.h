@@ -3,7 +3,7 @@
 //
 // Invariants:
 // - A prefix is never reused. One that leaves the layout is garbage, and is freed once a barrier
-//   covers its leaving and every older snapshot has closed.
+//   covers its leaving and every snapshot from its lifetime has closed.
 // - A target in direct mode holds exactly the entries of the documents.
 #pragma once
 

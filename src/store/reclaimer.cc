@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "base/pool.h"
 #include "store/database.h"
+#include "store/schema.h"
 #include "store/store.h"
 
 namespace underway::store {
@@ -33,7 +34,14 @@ void Reclaimer::Observe(const Snapshot& published) {
   if (std::exchange(database_, published.database_.get()) != published.database_.get()) {
     garbage_since_.clear();
     observed_ = {};
+    eras_.clear();
   }
+  if (eras_.size() == eras_.capacity()) {
+    ForgetEras();
+    eras_.reserve(2 * eras_.size());
+  }
+  eras_.push_back({published.schema_, published.version_->GetSequenceNumber(),
+                   published.schema_->prefixes.next});
   const bool idle = garbage_since_.empty();
   Garbage::Diff(
       observed_, published.garbage(), [&](uint32_t id, const Family* old, const Family* now) {
@@ -47,13 +55,40 @@ void Reclaimer::Observe(const Snapshot& published) {
   wake_.notify_all();
 }
 
-std::vector<Prefix> Reclaimer::Unseen(const Database& database) {
+void Reclaimer::ForgetEras() {
+  std::erase_if(eras_, [](const Era& era) { return era.schema.expired(); });
+}
+
+// It also brings `eras_` up to date.
+uint64_t Reclaimer::OldestSnapshot(const Database& database) {
   uint64_t oldest = 0;
   CHECK(database.db().GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &oldest));
   const std::lock_guard lock(mutex_);
+  ForgetEras();
+  return oldest;
+}
+
+bool Reclaimer::IsSeen(Prefix prefix, uint64_t since, uint64_t oldest_snapshot) const {
+  const auto first = std::ranges::upper_bound(eras_, prefix.id, {}, &Era::next_prefix);
+  return oldest_snapshot < since && first != eras_.end() && first->began < since;
+}
+
+std::map<Prefix, uint64_t> Reclaimer::Seen(const Database& database) {
+  const uint64_t oldest = OldestSnapshot(database);
+  const std::lock_guard lock(mutex_);
+  std::map<Prefix, uint64_t> seen;
+  for (const auto& [prefix, since] : garbage_since_) {
+    if (database_ == &database && IsSeen(prefix, since, oldest)) seen.emplace(prefix, since);
+  }
+  return seen;
+}
+
+std::vector<Prefix> Reclaimer::Unseen(const Database& database) {
+  const uint64_t oldest = OldestSnapshot(database);
+  const std::lock_guard lock(mutex_);
   std::vector<Prefix> unseen;
   for (const auto& [prefix, since] : garbage_since_) {
-    if (database_ == &database && since <= oldest) unseen.push_back(prefix);
+    if (database_ == &database && !IsSeen(prefix, since, oldest)) unseen.push_back(prefix);
   }
   return unseen;
 }

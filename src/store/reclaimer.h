@@ -1,7 +1,7 @@
 // Private to the store: frees garbage, on a thread of its own.
 //
 // Invariant: a prefix is freed only once its leaving the layout is durable and no snapshot from
-// before then is open. It is forgotten only after that, so a crash just repeats the freeing.
+// its lifetime is open. It is forgotten only after that, so a crash just repeats the freeing.
 #pragma once
 
 #include <condition_variable>
@@ -28,8 +28,20 @@ class Reclaimer {
   void Observe(const Snapshot& published);
   // See Store::FreeGarbage.
   bool FreeGarbage();
+  // The garbage that an open snapshot may see, each with the sequence number of its drop.
+  std::map<Prefix, uint64_t> Seen(const Database& database);
 
  private:
+  // Of the snapshots that share a schema, which lives as long as any of them.
+  struct Era {
+    std::weak_ptr<const Schema> schema;
+    uint64_t began;        // RocksDB's sequence number.
+    uint32_t next_prefix;  // It knows none from this on.
+  };
+
+  bool IsSeen(Prefix prefix, uint64_t since, uint64_t oldest_snapshot) const;
+  uint64_t OldestSnapshot(const Database& database);
+  void ForgetEras();
   void Work();
   uint64_t NewestGarbage() const;
   bool OnlySideBuffersAwaitFlush() const;
@@ -41,6 +53,7 @@ class Reclaimer {
   std::condition_variable wake_;
   const Database* database_ = nullptr;
   Garbage observed_;
+  std::vector<Era> eras_;                     // In order.
   std::map<Prefix, uint64_t> garbage_since_;  // RocksDB's sequence number.
   uint64_t newest_garbage_ = 0;               // The greatest of those.
   bool stopping_ = false;

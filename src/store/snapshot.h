@@ -202,6 +202,7 @@ class Snapshot {
   friend class Reclaimer;
   friend class Step;
   friend class Store;
+  friend class Sweep;
   friend class Warmer;
   struct ViewNode;
 

@@ -22,6 +22,7 @@
 #include "store/schema.h"
 #include "store/settler.h"
 #include "store/step_edits.h"
+#include "store/sweep.h"
 
 namespace underway::store {
 namespace {
@@ -96,7 +97,6 @@ struct Store::State {
   const fs::path directory;
   const Tuning tuning;
   bool may_fill = false;
-  uint64_t piled_deletes = 0;  // That FreeDeleted has flushed onto a high level 0.
 
   // With a plain mutex, apply running flat out could starve a job's steps, and the reverse.
   FairMutex step_mutex;  // Held by a step, and by whatever must fall between two.
@@ -111,6 +111,7 @@ struct Store::State {
 
   std::optional<FinishedIndexes> finished_indexes;
   std::optional<Reclaimer> reclaimer;
+  std::optional<Sweep> sweep;
   std::optional<Settler> settler;
   std::optional<GapFinder> gap_finder;
   std::unique_ptr<runtime::Periodic> column_upkeep;
@@ -128,6 +129,7 @@ Store::Store(const Options& options) : state_(std::make_unique<State>(options)) 
   if (options.finds_gaps) s.gap_finder.emplace(*this);
   s.settler.emplace(*this, options.settle_pause);
   s.reclaimer.emplace(*this).Observe(*s.current);
+  s.sweep.emplace(*this, *s.reclaimer);
   absl::Cleanup failed = [&] { s.reclaimer->Stop(); };
   s.finished_indexes.emplace(*this).Open(s.tuning.env, GenerationPath(s.directory, s.generation),
                                          Current()->schema_->prefixes.next);
@@ -167,22 +169,17 @@ std::shared_ptr<const engine::Files> Store::HoldFiles() const {
 Position Store::DurablePosition() const { return database()->durable_position(); }
 bool Store::FreeGarbage() { return state_->reclaimer->FreeGarbage(); }
 
-bool Store::FreeDeleted(const std::function<uint64_t()>& room) {
-  const std::shared_ptr<Database> swept = database();
-  const uint64_t deletes = swept->Property(rocksdb::DB::Properties::kNumDeletesActiveMemTable);
-  // If compactions do not fit, these flushes must grow ever rarer, or level 0 would stop writes.
-  uint64_t& piled = state_->piled_deletes;
-  if (!swept->HasManyLevel0Tables()) piled = 0;
-  // A flush cannot be given up.
-  if (deletes > piled / 2 && swept->unflushed_bytes() < room()) {
-    Barrier();
-    piled += deletes;
-  }
-  // A replay overwrites documents, and frees its buffer only by whole tables beneath level 0.
-  const bool replays = std::ranges::any_of(Current()->unfinished(), [](const CollectionView& each) {
-    return each.layout().deferral && each.layout().deferral->replaying();
-  });
-  return swept->SweepTombstones(room, /*overwrites=*/replays);
+bool Store::FreeDeleted(const std::function<uint64_t()>& room, runtime::Pressure pressure) {
+  return state_->sweep->Step(room, pressure);
+}
+
+bool Store::WantsClosed(const Snapshot& snapshot, runtime::Pressure least) const {
+  return snapshot.version_->GetSequenceNumber() <
+         state_->sweep->WantedBefore(*snapshot.database_, least);
+}
+
+bool Store::WantsAnyClosed(runtime::Pressure least) const {
+  return HasSnapshotsBefore(state_->sweep->WantedBefore(*database(), least));
 }
 
 void Store::LimitFlushes(Position position, bool last) {

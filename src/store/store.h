@@ -145,10 +145,14 @@ class Store {
   // the store's own calls it when there is work, and after a restart.
   bool FreeGarbage();
 
-  // One step towards giving back the space of deleted documents now, for a disk that is nearly
-  // full. It never takes more than `room` says is left. Returns false if there is nothing more to
-  // try. One call at a time.
-  bool FreeDeleted(const std::function<uint64_t()>& room);
+  // One step towards giving back the space of old versions and of deleted or dropped data, if there
+  // is too much of it for this pressure. It never takes more than `room` says is left. Returns
+  // false if there is nothing more to try. One call at a time.
+  bool FreeDeleted(const std::function<uint64_t()>& room,
+                   runtime::Pressure pressure = runtime::Pressure::kFull);
+  // Whether the last such step, under at least this pressure, found a snapshot in its way.
+  bool WantsClosed(const Snapshot& snapshot, runtime::Pressure least) const;
+  bool WantsAnyClosed(runtime::Pressure least) const;
 
   // Has every column file written again, for a caller that found one to disagree with its table.
   void DiscardColumns(const Error& cause);

@@ -135,7 +135,8 @@ TEST(UpgradeFloor, GossipTellsTheReleaseAndAnOlderOneHasNoVoteInAForce) {
   const auto counts = [&] {
     return ForceVeto(log.tracker).Counts("store:1", VoteWithoutLog(), {});
   };
-  const size_t added_since = sizeof(UNDERWAY_VERSION) + sizeof(uint64_t) + 1;
+  constexpr size_t kUnmeasuredRoomBytes = 30;
+  const size_t added_since = sizeof(UNDERWAY_VERSION) + sizeof(uint64_t) + 1 + kUnmeasuredRoomBytes;
   EXPECT_FALSE(counts());
   EXPECT_EQ(release_without(0), UNDERWAY_VERSION);
   EXPECT_EQ(release_without(added_since), "0.5.2");

@@ -55,6 +55,37 @@ TEST_F(FreeDeletedTest, ACompactionThatRunsOutOfRoomIsGivenUpAndTriedAgain) {
   EXPECT_THAT(db_->Errors(kNs), testing::IsEmpty());
 }
 
+TEST_F(FreeDeletedTest, OldVersionsThatASnapshotKeptInTheLastLevelGoOnceItCloses) {
+  auto snapshot = db_->Current();
+  Fill(0, kDocuments);
+  FreeAll();
+  EXPECT_GT(table_bytes(), full_bytes_ * 9 / 10);
+  EXPECT_TRUE(store().WantsClosed(*snapshot, runtime::Pressure::kTight));
+  EXPECT_FALSE(store().WantsClosed(*db_->Current(), runtime::Pressure::kTight));
+  snapshot.reset();
+  while (table_bytes() > full_bytes_ / 10) FreeAll();
+  EXPECT_EQ(db_->Documents(kNs).size(), kDocuments);
+}
+
+TEST_F(FreeDeletedTest, AStoreOfLiveDataIsLeftAloneAndSoAreItsSnapshots) {
+  const auto snapshot = db_->Current();
+  Fill(kDocuments, kDocuments, 10'000);
+  store().Barrier();
+  EXPECT_FALSE(store().FreeDeleted([] { return UINT64_MAX; }));
+  EXPECT_FALSE(store().WantsClosed(*snapshot, runtime::Pressure::kNone));
+}
+
+TEST_F(FreeDeletedTest, ASnapshotKeepsNoCollectionThatWasCreatedAfterIt) {
+  const auto before = db_->Current();
+  db_->Change(catalog::CreateCollection{"db.report"});
+  db_->Put("db.report", R"({"_id": 1})");
+  auto during = db_->Current();
+  db_->Change(catalog::DropCollection{"db.report"});
+  EXPECT_FALSE(store().FreeGarbage());
+  during.reset();
+  EXPECT_TRUE(store().FreeGarbage());
+}
+
 // Tables that follow each other, or that all overlap.
 class LittleRoomTest : public StoreTest, public testing::WithParamInterface<bool> {};
 
