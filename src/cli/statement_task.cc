@@ -72,6 +72,17 @@ std::optional<int64_t> RunningJob(Client& client, const std::string& ns, uint64_
   return std::nullopt;
 }
 
+bson::Document ReplyOf(std::future<bson::Document>& sent) try {
+  return sent.get();
+} catch (const Error& error) {
+  constexpr Code kUnknownField{40415};
+  if (error.code() != kUnknownField ||
+      !std::string_view(error.what()).ends_with("docsPerSecond' is unknown or not supported"))
+    throw;
+  Fail(Code::kIllegalOperation,
+       "--docs-per-second needs a leader of release 0.6.1 or later. Nothing was changed");
+}
+
 }  // namespace
 
 void DeleteTask::AddTo(CLI::App& command) {
@@ -100,6 +111,8 @@ bson::Document DeleteTask::Run(Client& client, const TaskObserver& observer, boo
   const bson::Document filter = bson::FromJson(filter_);
   const bson::Document update = update_ ? ParseUpdate(*update_) : bson::Document();
   bson::Builder builder = Command(update_ ? "update" : "delete", ns.collection);
+  // A set that cannot keep the limit then refuses the statement before it begins.
+  if (docs_per_second_ != 0) builder.Add("docsPerSecond", docs_per_second_);
   builder.Add("comment", write::kRunAsJob).OpenArray(update_ ? "updates" : "deletes");
   builder.PushOpen().Add("q", filter.view());
   update_ ? builder.AddAll(update).Add("multi", true) : builder.Add("limit", 0);
@@ -109,9 +122,11 @@ bson::Document DeleteTask::Run(Client& client, const TaskObserver& observer, boo
   // The reply comes only at the end, so a second client waits for it. A job outlives that client.
   std::optional<int64_t> id;
   bson::Document reply;
+  bool joins = false;
   client.Retry([&] {
     id = RunningJob(client, ns_, digest);
-    if (id) return;
+    joins = id.has_value();
+    if (joins) return;
     std::packaged_task<bson::Document(std::stop_token)> send(
         [&, leader = client.Leader(), topology = client.topology()](const std::stop_token& stop) {
           return Client(topology, stop).RunOn(leader, ns.database, command);
@@ -121,7 +136,7 @@ bson::Document DeleteTask::Run(Client& client, const TaskObserver& observer, boo
     while (!id && sent.wait_for(kPoll) != std::future_status::ready) {
       id = RunningJob(client, ns_, digest);
     }
-    if (!id) reply = sent.get();
+    if (!id) reply = ReplyOf(sent);
   });
 
   bson::Builder entry = Command("ns", ns_);
@@ -130,13 +145,16 @@ bson::Document DeleteTask::Run(Client& client, const TaskObserver& observer, boo
     observer.say(fmt::format("{} {} documents at once.", update_ ? "Updated" : "Deleted", changed));
     return OnlyJob(entry.Add("done", true).Finish());
   }
-  try {
-    if (docs_per_second_ != 0) client::ControlJob(client, *id, "limit", docs_per_second_);
-  } catch (const Error& error) {
-    if (error.code() != Code::kIllegalOperation || RunningJob(client, ns_, digest) == id) throw;
-  }
   observer.say(
       fmt::format("Job {} changes {}. It goes on if this command is interrupted.", *id, ns_));
+  try {
+    if (joins && docs_per_second_ != 0) client::ControlJob(client, *id, "limit", docs_per_second_);
+  } catch (const Error& error) {
+    if (error.code() != Code::kIllegalOperation || RunningJob(client, ns_, digest) == id) {
+      Fail(error.code(), "job {} was already running, and goes on without this limit: {}", *id,
+           error.what());
+    }
+  }
   return OnlyJob(wait ? FollowJob(client, ns_, *id, observer)
                       : entry.Add("id", *id).Add("done", false).Finish());
 }

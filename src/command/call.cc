@@ -16,6 +16,7 @@
 #include "expr/utf8.h"
 #include "member/member.h"
 #include "query/profile.h"
+#include "replica/space.h"
 #include "store/store.h"
 #include "write/action.h"
 #include "write/writer.h"
@@ -379,6 +380,7 @@ Error Call::ForDrivers(const Error& error) const {
     // A kill ends only its wait, and the change that it has queued goes on.
     if (request_.command->kind == Kind::kChange) return UnknownOutcome();
   }
+  if (replica::IsNearlyFull(error) && !may_have_effect_) return error;
   // Its entry stays in the log, and commits once there is room.
   if (error.code() == Code::kOutOfDiskSpace && TakesEffect()) return UnknownOutcome(error.what());
   return error;

@@ -94,7 +94,7 @@ void ControlStatement(Call& call, int64_t id) {
   const auto statements = write::ListStatements(*call.snapshot());
   const auto job = std::ranges::find(statements, id, &write::StatementProgress::id);
   if (job == statements.end()) Fail(Code::kNoSuchKey, "there is no job {}", id);
-  RequireControl(call, auth::Level::kWrite, id, job->ns);
+  RequireControl(call, auth::Level::kEdit, id, job->ns);
   const catalog::Change action = ParseAction(call.arguments(), id);
   write::StatementJobs& jobs = call.member().writer().statement_jobs();
   if (const auto* control = std::get_if<catalog::ControlJob>(&action)) {

@@ -144,6 +144,13 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
                        .may_refuse = call.acknowledged()};
   write.may_run_as_job =
       std::ranges::any_of(write.statements, &write::Statement::multi) && AsksForJob(request);
+  if (const auto rate = call.arguments().Count("docsPerSecond")) {
+    if (!write.may_run_as_job) {
+      Fail(Code::kInvalidOptions, "docsPerSecond is for a write to many documents with {}",
+           write::kRunAsJob);
+    }
+    write.docs_per_second = *rate;
+  }
   if (write.may_run_as_job && call.acknowledged()) {
     write.refusal_once_listed = [&call, verb] { return RefusalOfLateJob(call, verb); };
   }
@@ -485,8 +492,8 @@ std::vector<Command> WriteCommands() {
   };
   return {
       command("insert", Insert, "documents", {"documents", "ordered"}),
-      command("update", Update, "updates", {"updates", "ordered", "let"}),
-      command("delete", Delete, "deletes", {"deletes", "ordered", "let"}),
+      command("update", Update, "updates", {"updates", "ordered", "let", "docsPerSecond"}),
+      command("delete", Delete, "deletes", {"deletes", "ordered", "let", "docsPerSecond"}),
       command("findAndModify", FindAndModify, "",
               {"query", "update", "remove", "new", "upsert", "sort", "fields", "arrayFilters",
                "hint", "let", "collation"}),

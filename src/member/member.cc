@@ -220,7 +220,7 @@ std::vector<bson::Document> Member::ListJobs(bool all) {
   std::vector<bson::Document> listed = jobs().List(all);
   // A store that replays its log after a restart passes through a statement's earlier records.
   if (!replica().CanRead()) return listed;
-  std::ranges::move(write::ListStatementJobs(*store().Current(), all), std::back_inserter(listed));
+  std::ranges::move(writer().statement_jobs().List(all), std::back_inserter(listed));
   return listed;
 }
 

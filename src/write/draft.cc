@@ -268,6 +268,19 @@ size_t Draft::PatchedBytes() const {
   return bytes;
 }
 
+Footprint Draft::footprint(bool in_pieces) const {
+  if (edits_.empty() || piece_writer_ != nullptr) return {};
+  const uint64_t times = in_pieces ? 2 : 1;
+  Footprint sum{.bytes = times * LoggedBytes()};
+  for (const Edit& edit : edits_) {
+    sum += {edit.document.bytes().size() + edit.entry_bytes,
+            basis_.rules->collection().keeps_images ? times * edit.details.size() : 0,
+            edit.kind != Kind::kDelete};
+  }
+  for (const auto& [key, value] : sessions_) sum += {value.size(), (times + 1) * value.size()};
+  return sum;
+}
+
 void Draft::SendAhead(PieceWriter& piece_writer) {
   for (const Edit* edit : EditsInOrder()) piece_writer.Add(*edit);
   for (const auto& [key, value] : sessions_) piece_writer.AddSession(key, value);

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "write/disk_room.h"
 #include "write/edit.h"
 #include "write/sequencer.h"
 
@@ -63,6 +64,8 @@ class Draft {
   size_t LoggedBytes() const;
   // Of the documents that its entry holds as patches, which apply must still copy whole.
   size_t PatchedBytes() const;
+  // Pieces are stored as well as logged. Their commit has none, since it was counted with them.
+  Footprint footprint(bool in_pieces = false) const;
 
   // Makes the entry commit the writer's pieces too.
   void Conclude(PieceWriter& piece_writer) { piece_writer_ = &piece_writer; }

@@ -51,10 +51,11 @@ std::string_view NewOperatorIn(bson::Value value) {
   return {};
 }
 
-// A leader of that release would abort such a job, or resume it without its collation.
-std::optional<Error> RefusalInMixedSet(const Action& action) {
+// A leader of that release would abort such a job, or resume it without its collation or limit.
+std::optional<Error> RefusalInMixedSet(const Action& action, const Request& request) {
   const Statement& statement = action.statement();
   std::string_view feature = action.collator() != nullptr ? "a collation" : "";
+  if (request.docs_per_second != 0) feature = "a limit";
   for (const bson::Value part :
        {statement.filter.AsDocument(), statement.update, statement.array_filters.AsArray()}) {
     if (feature.empty()) feature = NewOperatorIn(part);
@@ -204,9 +205,12 @@ std::optional<Error> Execution::RefusalOfJob() const {
 // Only the job knows what it has changed, so it answers a kill or a time limit itself.
 void Execution::RunAsJob(catalog::CollectionId collection) {
   if (!TryHold()) return Finish(std::nullopt);
+  const uint64_t digest = TurnDigest(request_.statements[outcome_.results.size()]);
+  services_.statement_turns.Bind(turn_, digest, collection);
   services_.statement_jobs.Start(
       term_, collection, request_, outcome_.results.size(), *variables_, operation_,
-      [self = Share()](Outcome ended) {
+      [self = Share(), digest](Outcome ended) {
+        self->services_.statement_turns.Bind(self->turn_, digest, 0);
         self->outcome_.logged |= ended.position != 0;
         self->outcome_.position = std::max(self->outcome_.position, ended.position);
         if (ended.error) return self->EndWithJob(std::move(ended));
@@ -281,6 +285,14 @@ void Execution::AwaitRoom() {
   }
 }
 
+void Execution::RequireDiskRoom(const Footprint& write, size_t statements) {
+  const std::optional<Error> refusal = services_.Admit(write);
+  if (!refusal) return;
+  if (statements <= 1) throw Error(*refusal);
+  batch_limit_ = statements / 2;
+  throw Wait{0, "waiting for disk space"};
+}
+
 uint64_t Execution::TurnDigest(const Statement& statement) const {
   return Checksum(request_.ns, StatementDigest(statement, request_.let));
 }
@@ -298,7 +310,12 @@ void Execution::TakeTurn() {
 void Execution::AwaitTurn(const Draft& draft, const Statement& statement) {
   services_.statement_jobs.AwaitEarlier(draft.basis(), statement, request_.let);
   const StatementTurns& turns = services_.statement_turns;
-  if (turns.empty() || !turns.IsBehind(turn_, TurnDigest(statement))) return;
+  if (turns.empty()) return;
+  const catalog::CollectionId collection = draft.basis().collection();
+  if (!turns.IsBehind(turn_, TurnDigest(statement), collection) &&
+      !services_.statement_jobs.Runs(collection, StatementDigest(statement, request_.let))) {
+    return;
+  }
   waiting_since_.reset();  // It may be another client's, so it waits as long as that one does.
   throw Wait{0, "the same statement is running"};
 }
@@ -384,6 +401,7 @@ bool Execution::Step(Draft* offered) {
     return false;
   }
   if (request_.retry) Remember(draft, request_, *digest_, 0, results);
+  RequireDiskRoom(draft.footprint());
   Hold();  // Until OnLogged or OnLost.
   outcome_.results = std::move(results);
   return true;
@@ -481,7 +499,7 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
   }
   if (!fits) error = RefusalOfJob();
   if (!fits && !error && draft.basis().set_version < kSetVersion7) {
-    error = RefusalInMixedSet(*planned.action);
+    error = RefusalInMixedSet(*planned.action, request_);
   }
   if (error) {
     selection.reset();
@@ -498,6 +516,7 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
 void Execution::StepLarge(Planned& planned) {
   Draft draft(services_.sequencer, term_, request_.ns, request_.caller.get());
   if (!Refresh(draft, planned, false)) return;
+  RequireDiskRoom(planned.selection->footprint(request_.verb));
   PieceWriter piece_writer(services_, draft.basis(), operation_);
   for (size_t last = SIZE_MAX, left = 0;
        (left = planned.selection->unsent_weight()) > Pacer::kShortEntry && left < last / 2;
@@ -545,8 +564,10 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
   const bool large =
       draft.LoggedBytes() > kMaxDirectWeight ||
       (draft.PatchedBytes() > kMaxPatchedBesideSmall && services_.small_requests.Recent());
-  if (may_use_pieces && large && MayUsePieces()) {
-    if (!in_large_pool_) throw NeedsLargePool{};
+  const bool in_pieces = may_use_pieces && large && MayUsePieces();
+  if (in_pieces && !in_large_pool_) throw NeedsLargePool{};
+  RequireDiskRoom(draft.footprint(in_pieces), results.size());
+  if (in_pieces) {
     piece_writer = std::make_unique<PieceWriter>(services_, draft.basis(), operation_);
     draft.SendAhead(*piece_writer);
   }

@@ -56,6 +56,7 @@ class Execution final : public Resumable {
   void Confirm();
   Outcome Failure(Error error) const;
   void AwaitRoom();
+  void RequireDiskRoom(const Footprint& write, size_t statements = 1);
   void StepWithPermit();
   bool Advance(Draft* offered);
   bool Step(Draft* offered);

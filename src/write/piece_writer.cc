@@ -13,7 +13,33 @@ std::shared_ptr<PieceItems> FreedIn(Pool& pool) {
           [&pool](PieceItems* piece_items) { pool.Post([piece_items] { delete piece_items; }); }};
 }
 
+void LogDrop(Services& services, Term term) try {
+  services.sequencer.Log(term, effect::Encode({.body = effect::Piece{}}));
+} catch (const Wait& wait) {
+  LogInfo("the pieces of a large write are dropped later: {}", wait.reason);
+} catch (const Error& error) {
+  LogInfo("the pieces of a large write are dropped later: {}", error.what());
+}
+
+// The record with an empty key has their number.
+bool LeadsWithPieces(const Services& services) try {
+  return services.replica.WritableTerm() != 0 && services.store.Current()->Piece("");
+} catch (const Error& error) {
+  LogWarning("cannot look for the pieces of a large write: {}", error.what());
+  return false;
+}
+
 }  // namespace
+
+// In its pool no PieceWriter is open. A drop that follows a commit does nothing.
+void DropStrayPieces(Services& services) {
+  if (services.piece_writers != 0 || services.large_pool.queued() != 0 ||
+      !LeadsWithPieces(services))
+    return;
+  services.large_pool.Post([&services] {
+    if (LeadsWithPieces(services)) LogDrop(services, services.replica.WritableTerm());
+  });
+}
 
 PieceWriter::PieceWriter(Services& services, const Basis& basis, Operation& operation)
     : services_(services),
@@ -22,17 +48,13 @@ PieceWriter::PieceWriter(Services& services, const Basis& basis, Operation& oper
       ns_(basis.set_version >= kSetVersion7 ? basis.ns : ""),
       operation_(operation),
       pacer_(services.small_requests),
-      items_(FreedIn(services.pool)) {}
+      items_(FreedIn(services.pool)) {
+  ++services_.piece_writers;
+}
 
 PieceWriter::~PieceWriter() {
-  if (pieces_ == 0) return;
-  try {
-    services_.sequencer.Log(term_, effect::Encode({.body = effect::Piece{}}));
-  } catch (const Wait& wait) {
-    LogInfo("the pieces of a large write stay until the next: {}", wait.reason);
-  } catch (const Error& error) {
-    LogInfo("the pieces of a large write stay until the next: {}", error.what());
-  }
+  if (pieces_ != 0) LogDrop(services_, term_);
+  --services_.piece_writers;
 }
 
 void PieceWriter::Add(const Edit& edit) {
@@ -87,6 +109,10 @@ void PieceWriter::Send() {
 void PieceWriter::AwaitRoom() {
   replica::Replica& replica = services_.replica;
   operation_.Check();
+  // Others may have filled the disks since the change began, and its documents are still to come.
+  const Footprint to_come{.bytes = item_bytes_ - items_->size() * kItemOverheadBytes,
+                          .grows = true};
+  if (auto refusal = RefusalFor(to_come, {.writes = replica.room().deletes})) throw Error(*refusal);
   while (const auto position =
              pacer_.Blocker(replica.applied(), 1 + services_.large_pool.queued())) {
     const auto ended = std::make_shared<std::promise<std::optional<Error>>>();

@@ -19,6 +19,10 @@ namespace underway::write {
 // A change of more weight than this is logged in pieces.
 inline constexpr size_t kMaxDirectWeight = 512 << 10;
 
+// On the leader: has the members drop the pieces of a change that a failover or a handover cut off.
+// Call it now and then.
+void DropStrayPieces(Services& services);
+
 class PieceWriter {
  public:
   PieceWriter(Services& services, const Basis& basis, Operation& operation);

@@ -80,6 +80,7 @@ struct Request {
   bool may_refuse = true;                // For overload. Not if the client will never hear of it.
   Clock::duration longest_wait = kLongestWait;
   bool may_run_as_job = false;  // A statement too large to be atomic is refused otherwise.
+  int64_t docs_per_second = 0;  // The limit that its jobs begin with. 0 is none.
   // If set, it is asked once within Writer::Write, when the request is among the open ones.
   std::function<std::optional<Error>()> refusal_once_listed;
   // If set, no statement takes effect once the collection has another definition.

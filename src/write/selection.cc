@@ -378,8 +378,16 @@ void Selection::Totals::Add(const Proposal& proposal, int64_t times) {
   entry_bytes += times * edit->entry_bytes;
   old_fields_bytes += edit->old_fields ? times * edit->old_fields->bytes().size() : 0;
   weight += times * edit->weight();
+  document_bytes += times * edit->document.bytes().size();
+  detail_bytes += times * edit->details.size();
   claims += times * edit->claims.size();
   modified += times * proposal.result.modified;
+}
+
+Footprint Selection::footprint(Verb verb) const {
+  const uint64_t details = 2 * totals_.detail_bytes;
+  return {3 * totals_.document_bytes + 2 * totals_.old_fields_bytes + totals_.entry_bytes + details,
+          rules_->collection().keeps_images ? details : 0, verb != Verb::kDelete};
 }
 
 Selection::Matches::const_iterator Selection::Choice() const {

@@ -62,7 +62,10 @@ class Selection {
 
   // Of a multi statement's edits that are not in pieces yet.
   size_t unsent_weight() const { return totals_.weight - sent_weight_; }
-  // Sends the next of them. False at the end of a pass: edits redone meanwhile wait for the next.
+  // Of all its edits, in pieces.
+  Footprint footprint(Verb verb) const;
+  // Sends the next of the unsent. False at the end of a pass: edits redone meanwhile wait for the
+  // next.
   bool SendSome(PieceWriter& piece_writer);
 
  private:
@@ -93,6 +96,8 @@ class Selection {
     size_t effect_bytes = 0;
     size_t entry_bytes = 0;
     size_t old_fields_bytes = 0;
+    size_t document_bytes = 0;
+    size_t detail_bytes = 0;
     size_t weight = 0;
     size_t claims = 0;
     int64_t modified = 0;

@@ -7,6 +7,7 @@
 #include "runtime/fair_queue.h"
 #include "runtime/timer.h"
 #include "write/changes.h"
+#include "write/disk_room.h"
 #include "write/options.h"
 #include "write/pacer.h"
 #include "write/pinner.h"
@@ -30,9 +31,13 @@ struct Services {
   void Park(Term term, const Wait& wait, Clock::time_point since, std::function<void()> retry,
             const Done& give_up, Clock::duration longest = kLongestWait);
 
-  // The error for a statement that the disks have no room for. Deletes always go on.
+  // The error for a statement that the disks have no room for. Deletes go by their size alone.
   std::optional<Error> RefusalOf(Verb verb) const {
     return verb == Verb::kDelete ? std::nullopt : replica.RefusalToGrow();
+  }
+  // The same once its size is known. See DiskRoom::Admit.
+  std::optional<Error> Admit(const Footprint& write) {
+    return disk_room.Admit(write, replica.room());
   }
 
   store::Store& store;
@@ -43,6 +48,7 @@ struct Services {
   ChangeQueue changes{*this};
   StatementJobs statement_jobs{*this};
   StatementTurns statement_turns;
+  DiskRoom disk_room;
   Transactions transactions{*this};
   Pinner pinner{*this};
   SmallRequests small_requests;
@@ -51,6 +57,7 @@ struct Services {
   std::atomic<uint64_t> begun = 0;
   std::atomic<uint64_t> ended = 0;
   std::atomic<uint64_t> waiting = 0;  // See Writer::AddWaiting.
+  std::atomic<int> piece_writers = 0;
   Backlog backlog{1024, std::chrono::milliseconds(250)};
   std::binary_semaphore large_selection{1};
   runtime::FairQueue turns;           // Of requests, in any of the pools.

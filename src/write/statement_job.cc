@@ -14,6 +14,11 @@ namespace {
 constexpr size_t kBatchDocuments = 512;
 constexpr auto kWaitPause = std::chrono::milliseconds(10);
 constexpr auto kFaultPause = std::chrono::seconds(1);
+// A job with the lowest limit logs more often than this.
+constexpr auto kLongWait = std::chrono::seconds(2);
+// A plan may begin with a sort, so it serves this many times as long as it took.
+constexpr int kLeastPlanUse = 5;
+constexpr auto kLeastPlanLife = std::chrono::seconds(1);
 // A limited job makes up for this much lost time, so that timers and commits do not lower its rate.
 constexpr auto kRateCredit = std::chrono::milliseconds(100);
 constexpr int64_t kLimitedBatchesPerSecond = 20;
@@ -113,15 +118,24 @@ void StatementJob::Run() {
     const Operation::Scope scope(operation_);
     while (!progress_.finished_ms) Step();
   } catch (const Wait& wait) {
+    NoteWait(wait.reason);
     return wait.position != 0 ? RunAfter(wait.position) : RunAfter(kWaitPause);
   } catch (const Error& error) {
     if (services_.replica.WritableTerm() != term_) return End(NotPrimaryError(), progress_, 0);
     if (error.code() == Code::kUnauthorized) return End(error, {}, 0);
+    DropPlan();
+    // No list shows a job that has not begun, so it must not wait.
+    if (error.code() == Code::kOutOfDiskSpace && std::exchange(avoids_sort_, true) &&
+        progress_.id == 0) {
+      return End(error, {}, 0);
+    }
     LogWarning("a large statement on {} will try again: {}", progress_.ns, error.what());
-    plan_.reset();
+    NoteWait(error.code() == Code::kOutOfDiskSpace
+                 ? "waiting for disk space to sort"
+                 : "it failed, and will try again: see the leader's log");
     return RunAfter(kFaultPause);
   }
-  plan_.reset();
+  DropPlan();
   services_.Confirm(term_, position_, position_ != 0,
                     [self = shared_from_this()](const std::optional<Error>& error) {
                       self->End(error, self->progress_, self->position_);
@@ -142,10 +156,49 @@ void StatementJob::RunAfter(Clock::duration pause) {
       pause, [self = shared_from_this()] { self->services_.pool.Post([self] { self->Run(); }); });
 }
 
+void StatementJob::NoteWait(std::string_view reason) {
+  if (Clock::now() < logged_at_ + kLongWait) return;
+  if (Clock::now() >= keeps_plan_until_) DropPlan();
+  const std::lock_guard lock(mutex_);
+  note_ = reason;
+}
+
+std::string StatementJob::note() {
+  const std::lock_guard lock(mutex_);
+  return note_;
+}
+
+void StatementJob::DropPlan() {
+  plan_.reset();
+  planned_at_.reset();
+}
+
+// Each new plan also takes in what was inserted meanwhile, with which a limited job might never
+// catch up. So that one yields only on a tight disk.
+bool StatementJob::ShouldYieldSnapshot() const {
+  using runtime::Pressure;
+  return Clock::now() >= keeps_plan_until_ &&
+         services_.store.WantsClosed(
+             *planned_at_, progress_.docs_per_second > 0 ? Pressure::kTight : Pressure::kNone);
+}
+
+// Throws Wait unless it may change documents now.
+void StatementJob::AwaitTurn() {
+  if (progress_.paused) {
+    DropPlan();
+    throw Wait{0, "the job is paused"};
+  }
+  if (progress_.id != 0 && services_.RefusalOf(definition_.verb))
+    throw Wait{0, "waiting for disk space"};
+  if (Clock::now() < held_until_)
+    throw Wait{0, "held, since several leaders made no progress with it"};
+}
+
 // The error that ends the statement, if `work` meets one.
 std::optional<Error> StatementJob::Attempt(const std::function<void()>& work) {
   try {
     return StatementErrorOf([&] {
+      progress_.ns = Find(*services_.store.Current(), collection_).ns;  // It may be renamed.
       operation_.Check();
       work();
     });
@@ -158,23 +211,19 @@ std::optional<Error> StatementJob::Attempt(const std::function<void()>& work) {
 
 // Logs one entry, unless it meets a conflict.
 void StatementJob::Step() {
-  services_.sequencer.AwaitRoom(term_);
-  if (const auto position = pacer_.Blocker(services_.replica.applied())) {
-    throw Wait{*position, "the set is overloaded"};
+  if (!operation_.killed()) {
+    services_.sequencer.AwaitRoom(term_);
+    if (const auto position = pacer_.Blocker(services_.replica.applied())) {
+      throw Wait{*position, "the set is overloaded"};
+    }
   }
   if (LogControl()) return;
-  if (services_.RefusalOf(definition_.verb)) throw Wait{0, "the disks are nearly full"};
   if (resuming_) return LogResume();
-  // Before the draft is opened, since the overlay keeps all that is logged while one is.
+  // Before the draft is opened, since the overlay keeps all that is logged while one is. Its waits
+  // come after Attempt has looked for a stop and a drop.
   std::optional<Error> error = Attempt([&] {
-    progress_.ns = Find(*services_.store.Current(), progress_.collection).ns;  // It may be renamed.
-    if (progress_.paused) {
-      // A pause may last for days, and a snapshot keeps every replaced document on disk.
-      plan_.reset();
-      planned_at_.reset();
-      throw Wait{0, "the job is paused"};
-    }
-    if (Clock::now() < held_until_) throw Wait{0, "the job is held"};
+    if (plan_ && ShouldYieldSnapshot()) DropPlan();
+    AwaitTurn();
     if (!plan_) Plan();
     while (walk_->wants_more() && walk_->ahead().size() < kBatchDocuments) {
       walk_->Offer(plan_->Next(operation_));
@@ -249,6 +298,8 @@ void StatementJob::LogResume() {
 }
 
 void StatementJob::Plan() {
+  static const bson::Document by_id = bson::Builder().Add("hint", "_id_").Finish();
+  const Clock::time_point began = Clock::now();
   const auto variables =
       expr::Variables::FromLet(definition_.let, definition_.now_millis, definition_.collator);
   action_.emplace(definition_.verb, statement_, variables);
@@ -272,6 +323,7 @@ void StatementJob::Plan() {
     }
   }
   planned_at_ = snapshot;
+  if (avoids_sort_) query.hint = by_id["hint"];
   const auto open = [&] {
     plan_ = OpenById(snapshot, ns, query, /*ascending=*/true);
     walk_.emplace(progress_.range);
@@ -281,9 +333,11 @@ void StatementJob::Plan() {
     open();
   } catch (const Error& error) {
     if (error.code() != Code::kBadValue || query.hint.missing()) throw;
-    query.hint = {};  // Its index may have gone since the start, which must not stop the job.
+    // Its index may have gone since the start, or $text may forbid it. Neither must stop the job.
+    query.hint = {};
     open();
   }
+  keeps_plan_until_ = Clock::now() + kLeastPlanLife + kLeastPlanUse * (Clock::now() - began);
 }
 
 bool StatementJob::IsAsPlanned(std::string_view id_key, bson::View document) const {
@@ -313,6 +367,10 @@ void StatementJob::Visit(Draft& draft, StatementProgress& next) {
 }
 
 bool StatementJob::Log(Draft& draft, StatementProgress next) {
+  if (services_.Admit(draft.footprint())) {
+    batch_limit_ = std::max<size_t>(batch_limit_ / 2, 1);
+    throw Wait{0, "waiting for disk space"};
+  }
   next.id == 0 ? StageStart(draft, definition_, next) : StageProgress(draft, next);
   id_ = next.id;  // Before anyone can see it in the store.
   const size_t weight = draft.weight();
@@ -328,6 +386,9 @@ bool StatementJob::Log(Draft& draft, StatementProgress next) {
   pacer_.Logged(sequenced.position, weight);
   position_ = sequenced.position;
   progress_ = std::move(next);
+  logged_at_ = Clock::now();
+  const std::lock_guard lock(mutex_);
+  note_.clear();
   return true;
 }
 

@@ -1,5 +1,6 @@
 // Runs a statement that is too large to be atomic, within one term, in order of _id. It picks its
-// documents at one snapshot, and checks each again when its turn comes.
+// documents at a snapshot, and checks each again when its turn comes. That snapshot keeps every
+// replaced document on disk, so it takes a new one after a long wait, or when the space is wanted.
 //
 // Invariant: each entry holds the progress that its documents make, so no failure repeats or skips
 // a document. Only an error of the statement's own, or Stop, ends it early: after anything else it
@@ -37,6 +38,11 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   // These are thread-safe.
   Term term() const { return term_; }
   int64_t id() const { return id_; }
+  bool Is(catalog::CollectionId collection, uint64_t digest) const {
+    return collection == collection_ && digest == digest_;
+  }
+  // Why it has stood still for a while, or nothing.
+  std::string note();
   // Makes it end with `reason`, unless it finishes first.
   void Stop(const Error& reason);
   // Has it log the pause or the limit before its next document. `done` runs once that has
@@ -49,7 +55,11 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   void Run();
   void RunAfter(Position position);
   void RunAfter(Clock::duration pause);
+  void NoteWait(std::string_view reason);
   void Step();
+  void AwaitTurn();
+  bool ShouldYieldSnapshot() const;
+  void DropPlan();
   void LogResume();
   bool LogControl();
   void End(const std::optional<Error>& error, const StatementProgress& progress, Position position);
@@ -66,6 +76,9 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   Statement statement_;
   StatementProgress progress_;  // As of the end of the log.
   Position position_ = 0;       // Of the last entry that it logged.
+  const catalog::CollectionId collection_ = progress_.collection;
+  const uint64_t digest_ = progress_.digest;
+  Clock::time_point logged_at_ = Clock::now();
   bool resuming_;
   bool was_outrun_ = false;  // Then its drafts follow.
   Clock::time_point held_until_;
@@ -78,11 +91,14 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   filter::Filter unvisited_;  // The statement's filter, among the documents still to visit.
   std::shared_ptr<const store::Snapshot> planned_at_;
   std::unique_ptr<query::Plan> plan_;
+  Clock::time_point keeps_plan_until_;
+  bool avoids_sort_ = false;  // One has found no room on the disk.
   std::optional<effect::IdWalk> walk_;
   size_t batch_limit_;  // It halves at a conflict, so that hot documents pass.
   Pacer pacer_;
 
   std::mutex mutex_;
+  std::string note_;
   std::optional<Error> stop_;
   std::deque<std::pair<catalog::ControlJob, Done>> controls_;  // Not yet logged.
   std::optional<Error> refusal_;                               // Of controls, once it has ended.

@@ -54,7 +54,8 @@ void StatementJobs::Start(Term term, catalog::CollectionId collection, const Req
                         .ns = request.ns,
                         .collection = collection,
                         .digest = StatementDigest(statement, request.let),
-                        .started_ms = WallMillis()},
+                        .started_ms = WallMillis(),
+                        .docs_per_second = request.docs_per_second},
       request.caller);
   std::unique_lock lock(mutex_);
   const auto entry = entries_.insert(entries_.end(), {job, &client});
@@ -79,6 +80,12 @@ void StatementJobs::AwaitEarlier(const Basis& basis, const Statement& statement,
       throw Wait{0, "the set is still finishing the same statement: see listJobs"};
     }
   }
+}
+
+bool StatementJobs::Runs(catalog::CollectionId collection, uint64_t digest) {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(entries_,
+                             [&](const Entry& entry) { return entry.job->Is(collection, digest); });
 }
 
 void StatementJobs::Stop(const Operation& client) {
@@ -182,10 +189,15 @@ StatementJobs::Entries::iterator StatementJobs::Find(Term term, int64_t id) {
   });
 }
 
-std::vector<bson::Document> ListStatementJobs(const store::Snapshot& snapshot, bool all) {
+std::vector<bson::Document> StatementJobs::List(bool all) {
   std::vector<bson::Document> listed;
-  for (const StatementProgress& progress : ListStatements(snapshot)) {
-    if (all || !progress.finished_ms) listed.push_back(DescribeStatement(progress));
+  for (const StatementProgress& progress : ListStatements(*services_.store.Current())) {
+    if (!all && progress.finished_ms) continue;
+    const Term term = services_.replica.WritableTerm();
+    const std::lock_guard lock(mutex_);
+    const auto entry = Find(term, progress.id);
+    listed.push_back(
+        DescribeStatement(progress, entry != entries_.end() ? entry->job->note() : ""));
   }
   return listed;
 }

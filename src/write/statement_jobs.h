@@ -17,9 +17,6 @@
 namespace underway::expr {
 class Variables;
 }
-namespace underway::store {
-class Snapshot;
-}
 
 namespace underway::write {
 
@@ -40,6 +37,8 @@ class StatementJobs {
   // Throws Wait while the same statement, from an earlier leader, is being finished. Its client
   // takes it to have failed, and what it writes after a repeat must not be changed again.
   void AwaitEarlier(const Basis& basis, const Statement& statement, bson::View let);
+  // Whether a job here runs the statement with this StatementDigest, under any name.
+  bool Runs(catalog::CollectionId collection, uint64_t digest);
 
   // If `client`, which is killed or past its deadline, is running such a statement: stops it. The
   // request then ends by itself, and says how many documents it changed.
@@ -52,6 +51,9 @@ class StatementJobs {
 
   // Call it when a term begins or ends: takes over what earlier leaders left, or lets go.
   void OnTermChange();
+
+  // Their entries of listJobs, on any member. With `all`, the ended ones that are kept too.
+  std::vector<bson::Document> List(bool all);
 
  private:
   struct Entry {
@@ -71,8 +73,5 @@ class StatementJobs {
   Entries entries_;
   Term resumed_ = 0;  // The term whose unfinished statements are all in `entries_`.
 };
-
-// Their entries of listJobs, on any member. With `all`, the ended ones that are kept too.
-std::vector<bson::Document> ListStatementJobs(const store::Snapshot& snapshot, bool all);
 
 }  // namespace underway::write

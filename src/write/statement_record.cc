@@ -188,13 +188,17 @@ std::vector<StatementProgress> ListStatements(const store::Snapshot& snapshot) {
   for (auto cursor = snapshot.ScanSessionRecords(store::KeyRange::Within(kProgressTag));
        cursor.Valid(); cursor.Next()) {
     if (cursor.key().size() != kKeyBytes) continue;
-    statements.push_back(Decode<StatementProgress>(cursor.value()));
+    StatementProgress& progress =
+        statements.emplace_back(Decode<StatementProgress>(cursor.value()));
+    const store::CollectionView* collection =
+        progress.finished_ms ? nullptr : snapshot.FindCollection(progress.collection);
+    if (collection != nullptr) progress.ns = collection->definition().ns;
   }
   std::ranges::sort(statements, {}, &StatementProgress::id);
   return statements;
 }
 
-bson::Document DescribeStatement(const StatementProgress& progress) {
+bson::Document DescribeStatement(const StatementProgress& progress, std::string_view note) {
   const bool done = progress.finished_ms && !progress.error;
   const int64_t total = done ? progress.visited : std::max(progress.total, progress.visited);
   const double share = static_cast<double>(progress.visited) / std::max<double>(total, 1);
@@ -209,7 +213,8 @@ bson::Document DescribeStatement(const StatementProgress& progress) {
   if (progress.finished_ms) out.Add("finished", bson::Date{*progress.finished_ms});
   const bool paused = progress.paused && !progress.finished_ms;
   out.Add("paused", paused).Add("docsPerSecond", progress.docs_per_second);
-  if (paused && progress.restored) out.Add("note", "held since the restore: resume or abort it");
+  if (paused) note = progress.restored ? "held since the restore: resume or abort it" : "";
+  if (!note.empty() && !progress.finished_ms) out.Add("note", note);
   out.Add("digest", static_cast<int64_t>(progress.digest));
   if (progress.atomic) out.Add("atomic", true);
   if (progress.follows_forgotten) out.Add("earlierJobsForgotten", true);

@@ -84,10 +84,11 @@ std::pair<std::string, std::string> ProgressRecord(const StatementProgress& prog
 // Of a statement that is known to be running.
 StatementDefinition ReadDefinition(const store::Snapshot& snapshot, int64_t id);
 
-// The running statements, and the ended ones that are kept, oldest first.
+// The running statements, and the ended ones that are kept, oldest first. A running one has its
+// collection's present name, which its record may lack.
 std::vector<StatementProgress> ListStatements(const store::Snapshot& snapshot);
 
-// An entry of listJobs.
-bson::Document DescribeStatement(const StatementProgress& progress);
+// An entry of listJobs. `note` says why it stands still, if it does.
+bson::Document DescribeStatement(const StatementProgress& progress, std::string_view note = {});
 
 }  // namespace underway::write

@@ -6,10 +6,10 @@
 // Invariant: a request waits only for earlier ones, so no two wait for each other.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <mutex>
-#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -45,7 +45,7 @@ class StatementTurns {
   Turn Take(std::vector<uint64_t> digests) {
     const std::lock_guard lock(mutex_);
     ++last_;
-    for (const uint64_t digest : digests) held_.emplace(digest, last_);
+    for (const uint64_t digest : digests) held_[{digest, last_}] = 0;
     return {last_, std::move(digests)};
   }
 
@@ -66,10 +66,19 @@ class StatementTurns {
     return held_.empty();
   }
 
-  bool IsBehind(Turn& turn, uint64_t digest) const {
+  // A digest goes by the collection's name, but a job stays with its collection through a rename.
+  // So while a statement runs as one, it delays nothing on another. 0 undoes that.
+  void Bind(const Turn& turn, uint64_t digest, uint64_t collection) {
+    const std::lock_guard lock(mutex_);
+    held_.at({digest, turn.number}) = collection;
+  }
+
+  bool IsBehind(Turn& turn, uint64_t digest, uint64_t collection) const {
     const std::lock_guard lock(mutex_);
     if (turn.number == 0) turn.number = last_ + 1;
-    return held_.lower_bound({digest, 0}) != held_.lower_bound({digest, turn.number});
+    return std::any_of(
+        held_.lower_bound({digest, 0}), held_.lower_bound({digest, turn.number}),
+        [&](const auto& held) { return held.second == 0 || held.second == collection; });
   }
 
  private:
@@ -77,7 +86,8 @@ class StatementTurns {
   uint64_t last_ = 0;
   uint64_t last_listed_ = 0;
   std::map<uint64_t, Holder> holders_;
-  std::set<std::pair<uint64_t, uint64_t>> held_;  // A digest, and a turn's number.
+  // From a digest and a turn's number to the collection that it is bound to.
+  std::map<std::pair<uint64_t, uint64_t>, uint64_t> held_;
 };
 
 }  // namespace underway::write

@@ -333,6 +333,11 @@ std::optional<Position> Transaction::Commit(const Retry& retry, const Caller* ca
     entry_bytes += StageIn(draft, documents, unchanged, operation);
     if (entry_bytes > kMaxAtomicEntryBytes) FailTooLarge();
   }
+  Footprint footprint;
+  for (const Draft& draft : drafts) footprint += draft.footprint();
+  std::optional<Error> refusal = footprint.grows ? services_.replica.RefusalToGrow() : std::nullopt;
+  if (!refusal) refusal = services_.Admit(footprint);
+  if (refusal) throw Error(*refusal);
   const Sequenced sequenced = Draft::SubmitTogether(drafts, retry.session, retry.txn_number);
   was_outrun_ |= sequenced.verdict == Verdict::kOutrun;
   if (sequenced.verdict == Verdict::kHeldBack) throw HeldBack();

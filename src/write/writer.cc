@@ -4,6 +4,7 @@
 #include "update/timestamps.h"
 #include "write/execution.h"
 #include "write/expiry.h"
+#include "write/piece_writer.h"
 #include "write/services.h"
 #include "write/sessions.h"
 
@@ -24,6 +25,7 @@ int64_t CorrectClock(const replica::Replica& replica) {
 void Tick(Services& services) {
   const replica::Replica& replica = services.replica;
   CorrectClock(replica);  // For a statement that this member resumes, with no request.
+  DropStrayPieces(services);
   const Term term = replica.WritableTerm();
   if (term == 0 || !replica.AllMembersRead(kSetVersion7) || replica.RefusalToGrow()) return;
   try {

@@ -4,6 +4,7 @@ import os
 
 import pytest
 from harness import wait_until
+from own_disk import refuses_inserts, table_bytes
 from pymongo.errors import OperationFailure
 from replica_tools import (
     SHORT_RETENTION,
@@ -13,16 +14,6 @@ from replica_tools import (
     log_bytes,
     write_padding,
 )
-
-OUT_OF_DISK_SPACE = 14031
-
-
-def refuses_inserts(collection):
-    try:
-        collection.insert_one({})
-    except OperationFailure as error:
-        return error.code == OUT_OF_DISK_SPACE
-    return False
 
 
 def test_a_majority_that_is_short_of_space_takes_only_reads_deletes_and_drops(make_set):
@@ -57,10 +48,6 @@ def test_a_log_measures_a_disk_of_its_own(make_set):
     members.start()
     disk.fail("tiny", "log")
     await_note(short, "nearly full")
-
-
-def table_bytes(member):
-    return member.client.admin.command("serverStatus")["storageEngine"]["tableBytes"]
 
 
 @pytest.mark.parametrize("count", [1, 300])

@@ -4,12 +4,8 @@ import os
 
 import pytest
 from harness import wait_until
-from own_disk import fill, own_disk
+from own_disk import fill, own_disk, table_bytes
 from replica_tools import await_note
-
-
-def table_bytes(member):
-    return member.client.admin.command("serverStatus")["storageEngine"]["tableBytes"]
 
 
 def await_reserve(member, size):

@@ -102,3 +102,12 @@ def test_a_consumer_finds_its_privileges(members):
     assert client.shop.command("rolesInfo")["roles"] == []
     builtin = client.shop.command("rolesInfo", showBuiltinRoles=True)["roles"]
     assert {"read", "root"} - {each["role"] for each in builtin} == {"root"}
+
+
+def test_a_user_who_may_start_a_statement_job_may_control_it(members):
+    client = log_in(members, "readWriteDocuments", "shop")
+    client.shop.c.insert_one({"_id": "marked"})
+    client.shop.c.delete_many({"_id": "marked"}, comment="runAsJob")
+    job = client.admin.command("listJobs", all=True)["jobs"][-1]
+    with pytest.raises(OperationFailure, match="has ended"):
+        client.admin.command("controlJob", job["id"], action="limit", docsPerSecond=1)

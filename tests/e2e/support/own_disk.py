@@ -4,6 +4,9 @@ import contextlib
 import subprocess
 
 import pytest
+from pymongo.errors import OperationFailure
+
+OUT_OF_DISK_SPACE = 14031
 
 
 @contextlib.contextmanager
@@ -18,6 +21,18 @@ def own_disk(member, megabytes):
         if member.running:
             member.kill()
         subprocess.run(["umount", "--lazy", member.dir], check=True)
+
+
+def table_bytes(member):
+    return member.client.admin.command("serverStatus")["storageEngine"]["tableBytes"]
+
+
+def refuses_inserts(collection):
+    try:
+        collection.insert_one({})
+    except OperationFailure as error:
+        return error.code == OUT_OF_DISK_SPACE
+    return False
 
 
 def fill(path):

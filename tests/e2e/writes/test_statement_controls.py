@@ -3,8 +3,8 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import underway, wait_until
-from statement_tools import ROWS, SMALL_ATOMIC, counts, load, running, slow_increment
+from harness import TIMEOUT, underway, wait_until
+from statement_tools import AS_JOB, ROWS, SMALL_ATOMIC, counts, load, running, slow_increment
 
 
 def test_a_pause_and_a_limit_outlast_the_leader(make_set):
@@ -35,3 +35,33 @@ def test_a_pause_and_a_limit_outlast_the_leader(make_set):
     control("limit", 0)
     wait_until(lambda: not running(members.leader()), "the statement to end")
     assert counts(rows) == {1: ROWS}
+
+
+def test_a_job_stays_with_its_collection_through_a_rename(make_set):
+    members = make_set(1, SMALL_ATOMIC)
+    client, leader = members.client, members.leader()
+    shop = client.shop
+    load(shop.c)
+
+    def mark(name, **options):
+        update = {"q": {}, "u": {"$set": {"n": 1}}, "multi": True}
+        return shop.command("update", name, updates=[update], **AS_JOB, **options)["nModified"]
+
+    def open_requests():
+        return client.admin.command("listJobs", all=True)["openRequests"]
+
+    with ThreadPoolExecutor(3) as pool:
+        first = pool.submit(mark, "c", docsPerSecond=1)
+        job = wait_until(lambda: running(leader), "the statement to begin")
+        try:
+            assert job["docsPerSecond"] == 1
+            client.admin.command("controlJob", job["id"], action="pause")
+            shop.c.rename("renamed")
+            assert running(leader)["ns"] == "shop.renamed"
+            repeat = pool.submit(mark, "renamed")
+            load(shop.c)
+            assert pool.submit(mark, "c").result(TIMEOUT) == ROWS
+            wait_until(lambda: len(open_requests()) == 2, "the repeat to wait")
+        finally:
+            client.admin.command("controlJob", job["id"], action="resume", docsPerSecond=0)
+        assert (first.result(), repeat.result()) == (ROWS, 0)

@@ -137,11 +137,11 @@ TEST(StatementTurnsTest, APlainStatementWaitsOnlyForEarlierTurns) {
   StatementTurns turns;
   const StatementTurns::Turn earlier = turns.Take({7});
   StatementTurns::Turn plain;
-  EXPECT_TRUE(turns.IsBehind(plain, 7));
+  EXPECT_TRUE(turns.IsBehind(plain, 7, 1));
   StatementTurns::Turn later = turns.Take({7});
   turns.End(earlier);
-  EXPECT_FALSE(turns.IsBehind(plain, 7));
-  EXPECT_FALSE(turns.IsBehind(later, 7));
+  EXPECT_FALSE(turns.IsBehind(plain, 7, 1));
+  EXPECT_FALSE(turns.IsBehind(later, 7, 1));
 }
 
 }  // namespace

@@ -1,0 +1,51 @@
+#include "write/disk_room.h"
+
+#include <algorithm>
+
+#include "replica/space.h"
+#include "write/sequencer.h"
+
+namespace underway::write {
+namespace {
+
+constexpr uint64_t kSmallGrowthBytes = 4 << 20;
+// Such deletes pass on any disk, since nothing else could free it.
+constexpr uint64_t kSmallDeleteBytes = 1 << 20;
+constexpr uint64_t kSmallCopyBytes = 1 << 10;
+constexpr auto kReportDelay = std::chrono::seconds(1);
+
+bool Fits(const Footprint& write, const Footprint& others, const replica::Room& room) {
+  const auto within = [](uint64_t own, uint64_t more, uint64_t small, uint64_t most) {
+    return own <= small || own + more <= most;
+  };
+  if (write.grows) return within(write.bytes, others.bytes, kSmallGrowthBytes, room.writes);
+  return within(write.bytes, others.bytes, kSmallDeleteBytes, room.deletes) &&
+         within(write.copies, others.copies, kSmallCopyBytes, room.copies);
+}
+
+}  // namespace
+
+std::optional<Error> RefusalFor(const Footprint& write, const replica::Room& room) {
+  if (Fits(write, {}, room)) return std::nullopt;
+  return replica::NearlyFull(
+      fmt::format("a write that needs {} MiB on each has changed nothing: {} less at once, drop "
+                  "data, or add space",
+                  (write.bytes >> 20) + 1, write.grows ? "write" : "delete"));
+}
+
+std::optional<Error> DiskRoom::Admit(const Footprint& write, const replica::Room& room) {
+  if (Fits(write, {}, {0, 0, 0})) return std::nullopt;
+  if (auto refusal = RefusalFor(write, room)) return refusal;
+  const std::lock_guard lock(mutex_);
+  const Deadline now = Clock::now();
+  for (; !admitted_.empty() && admitted_.front().first <= now; admitted_.pop_front()) {
+    sum_.bytes -= admitted_.front().second.bytes;
+    sum_.copies -= admitted_.front().second.copies;
+  }
+  if (!Fits(write, sum_, room)) throw Wait{0, "waiting for disk space"};
+  admitted_.emplace_back(now + kReportDelay, write);
+  sum_ += write;
+  return std::nullopt;
+}
+
+}  // namespace underway::write

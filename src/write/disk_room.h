@@ -1,0 +1,47 @@
+// The leader's check, by bytes, that a majority's disks can take a write. Thread-safe.
+//
+// An entry cannot be taken back, so the check comes before a write's first. It leaves the members'
+// margins for small writes, which Replica::RefusalToGrow stops in time.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <mutex>
+#include <optional>
+
+#include "base/error.h"
+#include "base/types.h"
+#include "replica/status.h"
+
+namespace underway::write {
+
+// About what a write adds to each member's log and store, before it frees anything.
+struct Footprint {
+  uint64_t bytes = 0;
+  uint64_t copies = 0;  // Of those: whole documents in a delete's images and stored reply.
+  bool grows = false;   // It inserts or updates.
+
+  Footprint& operator+=(const Footprint& other) {
+    bytes += other.bytes;
+    copies += other.copies;
+    grows |= other.grows;
+    return *this;
+  }
+};
+
+// The error for a write that `room` cannot hold.
+std::optional<Error> RefusalFor(const Footprint& write, const replica::Room& room);
+
+class DiskRoom {
+ public:
+  // Refuses the write, or counts it until the members' reports do. Throws Wait if only the other
+  // writes that it counts are in the way.
+  std::optional<Error> Admit(const Footprint& write, const replica::Room& room);
+
+ private:
+  std::mutex mutex_;
+  std::deque<std::pair<Deadline, Footprint>> admitted_;
+  Footprint sum_;
+};
+
+}  // namespace underway::write

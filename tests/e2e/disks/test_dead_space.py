@@ -1,0 +1,78 @@
+"""A member that lacks space frees its dead data, and ends the snapshots that keep it."""
+
+import os
+
+import pytest
+from harness import underway, wait_until
+from own_disk import fill, own_disk, refuses_inserts, table_bytes
+from replica_tools import FaultyDisk, await_note
+from statement_tools import SMALL_ATOMIC, running
+
+COUNT, SIZE = 100, 100_000
+STORED = COUNT * SIZE
+
+
+def scans(count=COUNT):
+    return [{"_id": i, "pdf": os.urandom(SIZE)} for i in range(count)]
+
+
+@pytest.fixture
+def loaded(make_set):
+    """A lone member whose `shop.scans` is in tables, and its disk."""
+    members = make_set(1, SMALL_ATOMIC, start=False)
+    [member] = members.members
+    disk = FaultyDisk(member)
+    members.start().client.shop.scans.insert_many(scans())
+    member.stop()
+    members.start()
+    return member, disk
+
+
+def shrink(collection):
+    for i in range(COUNT):
+        collection.update_one({"_id": i}, {"$unset": {"pdf": 1}})
+
+
+def await_freed(member):
+    wait_until(lambda: table_bytes(member) < STORED / 4, "space to be freed")
+
+
+def test_old_versions_of_documents_that_became_smaller_are_freed(loaded):
+    member, disk = loaded
+    shrink(member.client.shop.scans)
+    disk.fail("tiny", "")
+    await_freed(member)
+    assert list(member.client.shop.scans.find()) == [{"_id": i} for i in range(COUNT)]
+
+
+def test_a_statement_job_that_waits_for_space_keeps_none(loaded):
+    member, disk = loaded
+    shop = member.client.shop
+    shop.rows.insert_many({"pad": "x" * 1000} for _ in range(2000))
+    flags = ("--docs-per-second", 1, "--no-wait", "--uri", member.set.uri)
+    underway("update", "shop.rows", "{}", '{"$set": {"n": 1}}', *flags)
+    disk.fail("tiny", "")
+    shop.scans.delete_many({})
+    await_freed(member)
+    wait_until(lambda: running(member).get("note") == "waiting for disk space", "the note")
+
+
+def test_a_drop_frees_a_disk_that_has_no_room_to_rewrite_what_stays(make_set):
+    members = make_set(1, ["--cache-mb", 32], start=False)
+    [member] = members.members
+    with own_disk(member, 1000):
+        shop = members.start().client.shop
+        for kept, dropped in zip(scans(400), scans(400), strict=True):
+            shop.kept.insert_one(kept)
+            shop.dropped.insert_one(dropped)
+        member.stop()
+        members.start()
+        fill(member.dir / "other")
+        await_note(member, "nearly full")
+        fill(member.dir / "other")
+        shop = member.client.shop
+        shop.dropped.drop()
+        wait_until(lambda: table_bytes(member) < 480 * SIZE, "space to be freed")
+        assert shop.kept.count_documents({"pdf": {"$exists": True}}) == 400
+        (member.dir / "other").unlink()
+        wait_until(lambda: not refuses_inserts(shop.kept), "an insert")

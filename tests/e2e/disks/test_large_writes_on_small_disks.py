@@ -1,0 +1,96 @@
+"""A write that the disks cannot hold is refused before it logs anything."""
+
+import os
+
+import pytest
+from harness import underway, wait_until
+from own_disk import OUT_OF_DISK_SPACE, fill, own_disk, refuses_inserts
+from pymongo.errors import OperationFailure
+from replica_tools import FaultyDisk
+from statement_tools import SMALL_ATOMIC, load, running
+
+
+def assert_refused(write):
+    with pytest.raises(OperationFailure) as refusal:
+        write()
+    assert refusal.value.code == OUT_OF_DISK_SPACE
+
+
+def await_measurement(member):
+    """An idle leader logs its clock about once a second, and measures its disk more often."""
+
+    def applied():
+        return member.client.admin.command("replSetGetStatus")["applied"]
+
+    ticked = applied() + 2
+    wait_until(lambda: applied() >= ticked, "the clock to tick")
+
+
+def test_an_update_that_would_overrun_the_disk_changes_nothing(make_set):
+    members = make_set(1, start=False)
+    [member] = members.members
+    with own_disk(member, 110):
+        invoices = members.start().client.shop.invoices
+        invoices.insert_many({"_id": i} for i in range(400))
+        await_measurement(member)
+        change = {"$set": {"logo": os.urandom(100_000)}}
+        assert_refused(lambda: invoices.update_many({}, change))
+        assert invoices.count_documents({"logo": None}) == 400
+        assert invoices.update_many({"_id": {"$lt": 10}}, change).modified_count == 10
+
+
+def test_a_delete_whose_images_do_not_fit_is_refused_and_a_smaller_one_runs(make_set):
+    members = make_set(1, ["--cache-mb", 16], start=False)
+    [member] = members.members
+    with own_disk(member, 600):
+        shop = members.start().client.shop
+        shop.create_collection("scans", changeStreamPreAndPostImages={"enabled": True})
+        shop.scans.insert_many({"_id": i, "pdf": os.urandom(50_000)} for i in range(800))
+        member.stop()
+        members.start()
+        fill(member.dir / "other")
+        shop = member.client.shop
+        wait_until(lambda: refuses_inserts(shop.scans), "a refusal")
+        assert_refused(lambda: shop.scans.delete_many({}))
+        wait_until(lambda: shop.scans.delete_many({"_id": {"$lt": 4}}).deleted_count == 4)
+        shop.scans.drop()
+
+
+@pytest.fixture
+def lone(make_set):
+    members = make_set(1, SMALL_ATOMIC, start=False)
+    disk = FaultyDisk(members.members[0])
+    shop = members.start().client.shop
+    load(shop.c)
+
+    def fill_disk():
+        disk.fail("tiny", "")
+        wait_until(lambda: refuses_inserts(shop.other), "a refusal")
+
+    return members, shop, fill_disk
+
+
+def test_every_kind_of_write_gets_the_same_refusal(lone):
+    members, shop, fill_disk = lone
+    with members.client.start_session() as session:
+        session.start_transaction()
+        shop.c.insert_one({"_id": "late"}, session=session)
+        fill_disk()
+        assert_refused(session.commit_transaction)
+    assert shop.c.find_one("late") is None
+    assert_refused(lambda: shop.c.find_one_and_update({"_id": 1}, {"$inc": {"n": 1}}))
+    assert_refused(lambda: shop.c.aggregate([{"$limit": 1}, {"$merge": "other"}]))
+    assert_refused(lambda: shop.c.aggregate([{"$limit": 1}, {"$out": "other"}]))
+
+
+@pytest.mark.parametrize("end", ["abort", "drop"])
+def test_a_statement_job_that_waits_for_space_can_be_ended(lone, end):
+    members, shop, fill_disk = lone
+    flags = ("--docs-per-second", 1, "--no-wait", "--uri", members.uri)
+    underway("update", "shop.c", "{}", '{"$set": {"n": 1}}', *flags)
+    fill_disk()
+    if end == "drop":
+        shop.c.drop()
+    else:
+        underway("jobs", "abort", running(members.leader())["id"], "--uri", members.uri, timeout=60)
+    wait_until(lambda: not running(members.leader()), "the job to end")
