@@ -3,19 +3,26 @@
 #include <absl/container/fixed_array.h>
 #include <fmt/format.h>
 #include <unicode/ucol.h>
+#include <unicode/uiter.h>
 #include <unicode/ustring.h>
 
 #include <algorithm>
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "base/memory_account.h"
 #include "collation/ascii_keys.h"
+#include "collation/work.h"
 
 namespace underway::collation {
 namespace {
 
 using bson::Type;
 using bson::Value;
+
+constexpr size_t kKeyStartBytes = 128;
+// A key is made here, encoded, and copied by whoever keeps it.
+constexpr size_t kKeyCopies = 3;
 
 bool IsString(Value value) { return value.is(Type::kString) || value.is(Type::kSymbol); }
 bool IsNested(Value value) { return value.is(Type::kDocument) || value.is(Type::kArray); }
@@ -26,19 +33,30 @@ bool IsAscii(std::string_view text) {
 
 int Sign(std::strong_ordering order) { return int{order > 0} - int{order < 0}; }
 
+// The first bytes of the sort key, for which ICU reads only as much of the text as it needs.
+std::string KeyStart(const UCollator* icu, std::string_view text) {
+  UCharIterator characters;
+  uiter_setUTF8(&characters, text.data(), static_cast<int32_t>(text.size()));
+  uint32_t state[2] = {};
+  std::string start(kKeyStartBytes, '\0');
+  UErrorCode status = U_ZERO_ERROR;
+  start.resize(ucol_nextSortKeyPart(
+      icu, &characters, state, reinterpret_cast<uint8_t*>(start.data()), kKeyStartBytes, &status));
+  CHECK(U_SUCCESS(status));
+  return start;
+}
+
 }  // namespace
 
 void Collator::Close::operator()(UCollator* icu) const { ucol_close(icu); }
 
-Collator::Collator(Icu icu, bson::Document spec)
-    : icu_(std::move(icu)),
-      spec_(std::move(spec)),
-      looks_back_(spec_["backwards"].AsBool() || spec_["alternate"].AsString() == "shifted") {
+Collator::Collator(Icu icu, bson::Document spec) : icu_(std::move(icu)), spec_(std::move(spec)) {
+  const bool looks_back = spec_["backwards"].AsBool() || spec_["alternate"].AsString() == "shifted";
   // A language's own rules may join letters, as in the Czech "ch".
   UErrorCode status = U_ZERO_ERROR;
   const char* const rules = ucol_getLocaleByType(icu_.get(), ULOC_ACTUAL_LOCALE, &status);
   const bool standard = rules != nullptr && (*rules == '\0' || std::string_view(rules) == "root");
-  if (!standard || looks_back_ || spec_["numericOrdering"].AsBool() ||
+  if (!standard || looks_back || spec_["numericOrdering"].AsBool() ||
       spec_["strength"].AsInt32() > 3)
     return;
   ascii_ = std::make_unique<AsciiKeys>([this](std::string_view text) {
@@ -62,14 +80,30 @@ int Collator::Compare(Value a, Value b) const {
     return CompareFields(a.AsView(), b.AsView(), a.is(Type::kDocument));
   }
   if (!IsString(a) || !IsString(b)) return bson::Compare(a, b);
-  const std::string_view left = a.AsString(), right = b.AsString();
-  // ICU passes over the start that both share, and may then disagree with its own keys.
-  if (looks_back_ && !(IsAscii(left) && IsAscii(right))) return Sign(Key(a, this) <=> Key(b, this));
-  UErrorCode status = U_ZERO_ERROR;
-  const int order = ucol_strcollUTF8(icu_.get(), left.data(), static_cast<int32_t>(left.size()),
-                                     right.data(), static_cast<int32_t>(right.size()), &status);
-  CHECK(U_SUCCESS(status));
-  return order;
+  return CompareStrings(a.AsString(), b.AsString());
+}
+
+// ICU's own comparison passes over the start that both strings share. Outside ASCII it may then
+// begin within a number or a run of marks, and give an order that is not even transitive.
+int Collator::CompareStrings(std::string_view a, std::string_view b) const {
+  if (a == b) return 0;
+  Charge(a);
+  Charge(b);
+  if (IsAscii(a) && IsAscii(b)) {
+    UErrorCode status = U_ZERO_ERROR;
+    const int order = ucol_strcollUTF8(icu_.get(), a.data(), static_cast<int32_t>(a.size()),
+                                       b.data(), static_cast<int32_t>(b.size()), &status);
+    CHECK(U_SUCCESS(status));
+    return order;
+  }
+  if (a.size() + b.size() > 4 * kKeyStartBytes) {
+    const int order = Sign(KeyStart(icu_.get(), a) <=> KeyStart(icu_.get(), b));
+    if (order != 0) return order;
+  }
+  std::string left, right;
+  AppendSortKey(a, left);
+  AppendSortKey(b, right);
+  return Sign(left <=> right);
 }
 
 // As bson::Compare. Folding both would cost their whole size, however early they differ.
@@ -88,6 +122,12 @@ int Collator::CompareFields(bson::View a, bson::View b, bool named) const {
 // With the zero that ends it. Malformed UTF-8 counts as U+FFFD, as in a comparison.
 void Collator::AppendSortKey(std::string_view text, std::string& out) const {
   if (ascii_ && ascii_->Append(text, out)) return;
+  Charge(text);
+  MemoryCharge memory;
+  const auto charge = [&](size_t key_bytes) {
+    if (!Unlimited::on()) memory.Set(sizeof(UChar) * text.size() + kKeyCopies * key_bytes);
+  };
+  charge(0);
   constexpr UChar32 kReplacement = 0xfffd;
   const auto bytes = static_cast<int32_t>(text.size());
   absl::FixedArray<UChar, 256> wide(text.size() + 1);
@@ -98,6 +138,7 @@ void Collator::AppendSortKey(std::string_view text, std::string& out) const {
   CHECK(U_SUCCESS(status));
   const size_t start = out.size();
   const auto write = [&](int32_t room) {
+    charge(start + room);
     out.resize(start + room);
     return ucol_getSortKey(icu_.get(), wide.data(), length,
                            reinterpret_cast<uint8_t*>(out.data() + start), room);

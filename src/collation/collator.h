@@ -5,6 +5,8 @@
 // collation, which is immutable and lasts as long as the process, so pointers can be compared.
 //
 // Invariant: memcmp on the keys of two values agrees with Compare on them.
+//
+// Both are charged to the current request, and so may throw: see work.h.
 #pragma once
 
 #include <memory>
@@ -46,13 +48,13 @@ class Collator {
   bson::Value Fold(bson::Value value, std::string& buffer) const;
 
  private:
+  int CompareStrings(std::string_view a, std::string_view b) const;
   int CompareFields(bson::View a, bson::View b, bool named) const;
   void AppendSortKey(std::string_view text, std::string& out) const;
   void AppendFolded(bson::Value value, std::string& out) const;
 
   const Icu icu_;
   const bson::Document spec_;
-  const bool looks_back_;  // What a mark counts for can depend on all that comes before it.
   std::unique_ptr<const AsciiKeys> ascii_;  // May be null.
 };
 

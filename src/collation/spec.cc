@@ -25,6 +25,7 @@ using bson::View;
 // Each is kept for good, and takes a few KiB.
 constexpr size_t kMaxCollators = 4096;
 constexpr size_t kSpellingsPerThread = 64;
+constexpr size_t kMaxSpellingBytes = 1024;  // A longer one is not remembered.
 
 struct Choice {
   std::string_view name;
@@ -203,6 +204,7 @@ const Collator* LoadAnew(View spec) {
 // Opening a collator takes microseconds, and locks.
 template <const Collator* (*kMake)(View)>
 const Collator* Remembered(View spec) {
+  if (spec.bytes().size() > kMaxSpellingBytes) return kMake(spec);
   thread_local absl::flat_hash_map<std::string, const Collator*> met;
   const absl::string_view bytes(spec.bytes().data(), spec.bytes().size());
   if (const auto found = met.find(bytes); found != met.end()) return found->second;

@@ -1,11 +1,16 @@
 #include "index/budget.h"
 
+#include "collation/work.h"
+
 namespace underway::index {
 namespace {
 
 // The rest of a definition is also in the key generator, and twice in a backup being made.
 constexpr size_t kOtherGrowth = 4;
 constexpr size_t kWeightsGrowth = 16;  // Each part of a weighted path is a node of a tree.
+
+// Every member sorts a filter's operands as it applies the definition.
+constexpr size_t kMaxOperandMarksWork = 64 << 10;
 
 size_t MemoryOf(const catalog::IndexSpec& spec) {
   return (spec.partial_filter ? spec.partial_filter->bytes().size() * kFilterGrowth : 0) +
@@ -28,7 +33,14 @@ void CheckBudgets(const catalog::Catalog& catalog, const catalog::Job& job) {
     const catalog::Index* successor = collection.FindSuccessor(index.spec.name);
     const bool leaves = successor != nullptr && successor != &index && successor->job == job.id;
     (leaves ? replaced : conditions) += count;
-    if (index.job == job.id) added += count;
+    if (index.job != job.id) continue;
+    added += count;
+    const bson::Value filter = index.spec.partial_filter->view().AsDocument();
+    if (index.spec.collator != nullptr &&
+        collation::Work(filter) > filter.bytes().size() + kMaxOperandMarksWork) {
+      Fail(Code::kCannotCreateIndex,
+           "a collated partial filter has too many combining marks in a row");
+    }
   }
   if (added > replaced && conditions > kMaxPartialConditions) {
     Fail(Code::kCannotCreateIndex,

@@ -34,6 +34,8 @@ class ArrayExpansion {
     if (uncharged_ >= kBytesPerTick) Tick();
   }
 
+  // Whether a field may come back to a value that it has left.
+  bool revisits() const { return revisits_; }
   size_t combinations() const { return combinations_; }
   uint32_t multikey() const { return multikey_; }
   uint32_t marks() const { return marks_; }  // After Run.

@@ -13,6 +13,7 @@
 #include "bson/compare.h"
 #include "bson/key.h"
 #include "collation/collator.h"
+#include "collation/work.h"
 #include "expr/path.h"
 #include "filter/path.h"
 #include "index/expansion.h"
@@ -67,6 +68,8 @@ bool SameAlong(Value a, Value b, std::optional<std::string_view> path) {
   return a.is(Type::kArray) && std::ranges::equal(a.AsView(), b.AsView(), same);
 }
 
+}  // namespace
+
 // The key of each field of the latest combination. A field that stays while another moves through
 // an array is not encoded again, so a long one costs its length once.
 class FieldKeys {
@@ -81,8 +84,7 @@ class FieldKeys {
         known.bytes().data() == value.bytes().data())
       return false;
     known = value;
-    key.clear();
-    collation::AppendKey(key, value, generator_.collator(), generator_.fields()[i].descending);
+    Encode(i, value, key);
     bytes_ += key.size();
     expansion_.Charge(key.size());
     return true;
@@ -92,13 +94,25 @@ class FieldKeys {
   bool exhausted() const { return bytes_ > kMaxEncodedBytes; }
 
  private:
+  void Encode(size_t i, Value value, std::string& key) {
+    const bool keeps = generator_.collator() != nullptr && expansion_.revisits() &&
+                       value.bytes().size() >= kLeastKeptBytes;
+    std::string* const kept = keeps ? &kept_[{i, value.bytes().data()}] : nullptr;
+    if (kept != nullptr && !kept->empty()) return void(key = *kept);
+    key.clear();
+    collation::AppendKey(key, value, generator_.collator(), generator_.fields()[i].descending);
+    if (kept != nullptr) *kept = key;
+  }
+
+  static constexpr size_t kLeastKeptBytes = 32;
+
   const KeyGenerator& generator_;
   ArrayExpansion& expansion_;
   absl::InlinedVector<std::pair<Value, std::string>, 4> latest_;
+  // Collated keys by field and value, where a field may come back to a value.
+  absl::flat_hash_map<std::pair<size_t, const char*>, std::string> kept_;
   size_t bytes_ = 0;
 };
-
-}  // namespace
 
 Error UnindexableError(Unindexable why, std::string_view index_name) {
   switch (why) {
@@ -202,15 +216,32 @@ void KeyGenerator::Emit(std::span<const Slot> slots, Keys& out) const {
   const size_t start = out.bytes_.size();
   for (size_t i = 0; i < fields_.size(); ++i) {
     collation::AppendKey(out.bytes_, slots[i].value, collator_, fields_[i].descending);
+    if (out.bytes_.size() > kMaxKeyBytesPerDocument && !decodable()) break;  // Expand gives up.
   }
   out.spans_.push_back(
       {static_cast<uint32_t>(start), static_cast<uint32_t>(out.bytes_.size() - start)});
 }
 
+void KeyGenerator::Emit(const FieldKeys& fields, Keys& out) const {
+  const size_t start = out.bytes_.size();
+  for (size_t i = 0; i < fields_.size(); ++i) out.bytes_.append(fields[i]);
+  out.spans_.push_back(
+      {static_cast<uint32_t>(start), static_cast<uint32_t>(out.bytes_.size() - start)});
+}
+
 Unindexable KeyGenerator::EmitAll(ArrayExpansion& expansion, size_t most_bytes, Keys& out) const {
+  std::optional<FieldKeys> latest;  // Other keys cost no more to make again than to copy.
+  if (collator_ != nullptr) latest.emplace(*this, expansion);
   return expansion.Run([&](std::span<const Slot> slots) {
     const size_t before = out.bytes_.size();
-    Emit(slots, out);
+    if (!latest) {
+      Emit(slots, out);
+    } else if (!sparse_ || !AllMissing(slots)) {
+      for (size_t i = 0; i < slots.size(); ++i) {
+        if (latest->Update(i, slots[i].value) && latest->exhausted()) return false;
+      }
+      Emit(*latest, out);
+    }
     expansion.Charge(out.bytes_.size() - before);
     return expansion.combinations() <= kMaxKeysPerDocument && out.bytes_.size() <= most_bytes;
   });
@@ -228,9 +259,10 @@ Unindexable KeyGenerator::EmitDistinct(ArrayExpansion& expansion, size_t most_by
     if (sparse_ && AllMissing(slots)) return true;
     for (size_t i = 0; i < slots.size(); ++i) {
       if (!latest.Update(i, slots[i].value)) continue;
+      if (latest.exhausted()) return false;
       combination[i] = numbers.try_emplace(latest[i], numbers.size()).first->second;
     }
-    if (seen.insert(combination).second) Emit(slots, out);
+    if (seen.insert(combination).second) Emit(latest, out);
     return out.size() <= kMaxKeysPerDocument && out.bytes_.size() <= most_bytes &&
            !latest.exhausted();
   });
@@ -259,6 +291,7 @@ Unindexable KeyGenerator::EmitLeast(ArrayExpansion& expansion, Keys& out) const 
 }
 
 bool KeyGenerator::Expand(Keys& out, const Limits& limits) const {
+  const collation::Unlimited unlimited(limits.op == nullptr && !least_only_);
   ArrayExpansion expansion(fields_, out.slots_, limits.op);
   if (expansion.multikey() == 0) {
     Emit(out.slots_, out);
@@ -308,6 +341,7 @@ bool KeyGenerator::Generate(bson::View document, Keys& out, const Limits& limits
 }
 
 bson::Document KeyGenerator::KeyValues(bson::View document, std::string_view key) const {
+  const collation::Unlimited unlimited;
   bson::Builder out;
   for (const KeyField& field : fields_) {
     const bson::OwnedValue decoded = bson::TakeKey(key, field.descending);

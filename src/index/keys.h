@@ -33,6 +33,8 @@ namespace underway::index {
 // A document past either limit cannot be indexed. Equal keys count once.
 inline constexpr size_t kMaxKeysPerDocument = 100'000;
 inline constexpr size_t kMaxKeyBytesPerDocument = size_t{64} << 20;
+// Of KeyGenerator::CollationWork. A write or a new index is refused past this, but the keys exist.
+inline constexpr size_t kMaxCollationWork = size_t{64} << 20;
 
 enum class Unindexable : uint8_t {
   kNo,
@@ -46,6 +48,7 @@ enum class Unindexable : uint8_t {
 
 // The error for a write or a build that meets such a document.
 Error UnindexableError(Unindexable why, std::string_view index_name);
+Error CollationWorkError(size_t work, std::string_view index_name);
 
 // How far the path of one field has been followed into a document.
 struct Slot {
@@ -56,6 +59,7 @@ struct Slot {
 };
 
 class ArrayExpansion;
+class FieldKeys;
 
 // What a caller puts up with, short of the limits that hold for every document.
 struct Limits {
@@ -82,6 +86,8 @@ class Keys {
   std::string_view own_hint(size_t i) const {
     return At({spans_[i].offset + spans_[i].size, own_hint_bytes_});
   }
+
+  size_t hint_bytes() const { return hint_.size() + own_hint_bytes_; }  // Of each entry.
 
   // Bit i is set if the path of field i met an array. The bits past those are in index/marks.h.
   uint32_t multikey() const { return multikey_; }
@@ -126,6 +132,9 @@ class KeyGenerator {
   // Replaces the contents of `out`. Only `limits` can make it throw, or give up and return false.
   bool Generate(bson::View document, Keys& out, const Limits& limits = {}) const;
 
+  // Bounds what Generate passes through ICU, without doing that. See collation/work.h.
+  size_t CollationWork(bson::View document) const;
+
   // True only if the keys and the hint of both are the same. Small documents are not compared:
   // making their keys costs as little.
   bool KeepsKeys(bson::View before, bson::View after) const;
@@ -157,6 +166,7 @@ class KeyGenerator {
   bool GenerateText(bson::View document, Keys& out, const Limits& limits) const;
   bool Expand(Keys& out, const Limits& limits) const;
   void Emit(std::span<const Slot> slots, Keys& out) const;
+  void Emit(const FieldKeys& fields, Keys& out) const;
   Unindexable EmitAll(ArrayExpansion& expansion, size_t most_bytes, Keys& out) const;
   Unindexable EmitDistinct(ArrayExpansion& expansion, size_t most_bytes, Keys& out) const;
   Unindexable EmitLeast(ArrayExpansion& expansion, Keys& out) const;

@@ -8,6 +8,8 @@
 
 #include "base/coding.h"
 #include "base/operation.h"
+#include "collation/collator.h"
+#include "collation/work.h"
 #include "index/budget.h"
 #include "index/one_pass.h"
 
@@ -23,9 +25,20 @@ constexpr size_t kOnePassConditions = 4;
 constexpr size_t kOnePassVisitedBytes = 4 << 20;
 // Parsed, it takes about as much as the rest of its index.
 constexpr size_t kAlwaysKeptBytes = 256;
+constexpr size_t kLongOperandWork = 256;
 
 std::atomic<size_t> kept_bytes = 0;
 thread_local PartialFilter::Together* together = nullptr;
+
+// The sum of `of` over the strings within `value`.
+size_t SumStrings(bson::Value value, size_t (*of)(bson::Value)) {
+  if (!value.is(bson::Type::kDocument) && !value.is(bson::Type::kArray)) {
+    return collation::HasString(value) ? of(value) : 0;
+  }
+  size_t sum = 0;
+  for (const bson::Element& field : value.AsView()) sum += SumStrings(field.value, of);
+  return sum;
+}
 
 }  // namespace
 
@@ -79,6 +92,10 @@ PartialFilter::PartialFilter(bson::View spec, const collation::Collator* collato
     : spec_(spec), collator_(collator) {
   std::shared_ptr<const filter::Filter> parsed = Parsed();
   conditions_ = CountConditions(parsed->root());
+  operands_work_ = SumStrings(spec.AsDocument(), [](bson::Value operand) {
+    const size_t work = collation::Work(operand);
+    return work > kLongOperandWork ? std::min<size_t>(work, UINT32_MAX) : 0;
+  });
   const size_t bytes = spec.bytes().size();
   if (bytes > kAlwaysKeptBytes && (kept_bytes + bytes) * kFilterGrowth > kMaxDefinitionsBytes) {
     fields_.whole_document = true;
@@ -95,6 +112,7 @@ PartialFilter::~PartialFilter() {
 
 std::shared_ptr<const filter::Filter> PartialFilter::Parsed() const {
   if (kept_) return kept_;
+  const collation::Unlimited any_string;
   Operation unlimited;
   const Operation::Scope scope(unlimited);
   return std::make_shared<const filter::Filter>(
@@ -115,7 +133,20 @@ bool PartialFilter::Matches(bson::View document) const {
   }
   Operation unlimited;
   const Operation::Scope scope(unlimited);
+  const collation::Unlimited any_string;
   return filter.Matches(document);
+}
+
+// Each condition may compare each string of the filter's fields with its operands.
+size_t PartialFilter::CollationWork(bson::View document) const {
+  if (collator_ == nullptr || !collation::HasString(spec_.view().AsDocument())) return 0;
+  size_t work = 0;
+  for (const auto& [name, value] : document) {
+    if (!fields_.whole_document && !fields_.names.contains(name)) continue;
+    const size_t strings = SumStrings(value, [](bson::Value) { return size_t{1}; });
+    work += conditions_ * collation::Work(value) + strings * operands_work_;
+  }
+  return work;
 }
 
 size_t PartialFilter::CostOf(bson::View document) const {

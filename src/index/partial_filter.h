@@ -59,6 +59,8 @@ class PartialFilter {
   bool Matches(bson::View document) const;
   // Bounds the work of Matches without doing it, as bytes of index entries that take as long.
   size_t CostOf(bson::View document) const;
+  // Likewise for its comparisons of strings. See collation/work.h.
+  size_t CollationWork(bson::View document) const;
 
   // It borrows from this object.
   std::shared_ptr<const filter::Filter> Parsed() const;
@@ -72,6 +74,7 @@ class PartialFilter {
   const collation::Collator* const collator_;
   std::shared_ptr<const filter::Filter> kept_;
   size_t conditions_ = 0;
+  size_t operands_work_ = 0;  // Of its long strings.
   expr::FieldSet fields_;
 };
 

@@ -197,3 +197,16 @@ def test_a_large_statement_keeps_its_collation_when_it_resumes(make_set):
     members.start()
     wait_until(lambda: not member.jobs())
     assert c.count_documents({"n": 1}) == 6000
+
+
+def test_numbers_in_native_digits_have_one_order(db):
+    numeric = {"locale": "ar", "numericOrdering": True}
+    digits = str.maketrans("0123456789", "".join(chr(0x660 + i) for i in range(10)))
+    numbers = [15, 105, 1005, 11, 100, 1000, 103, 13, 1003, 20, 101]
+    db.c.insert_many({"_id": i, "n": str(n).translate(digits)} for i, n in enumerate(numbers))
+    least = {"$min": "$n", "window": {"documents": [-2, 0]}}
+    windows = [{"$setWindowFields": {"sortBy": {"_id": 1}, "output": {"least": least}}}]
+    assert db.c.count_documents({"n": "15".translate(digits)}, collation=numeric) == 1
+    found = [int(row["least"]) for row in db.c.aggregate(windows, collation=numeric)]
+    assert found == [min(numbers[max(0, i - 2) : i + 1]) for i in range(len(numbers))]
+    assert db.c.delete_many({"n": "15".translate(digits)}, collation=numeric).deleted_count == 1

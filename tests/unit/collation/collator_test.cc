@@ -6,9 +6,12 @@
 #include <random>
 
 #include "base/error.h"
+#include "base/memory_account.h"
+#include "base/operation.h"
 #include "bson/builder.h"
 #include "bson/json.h"
 #include "collation/spec.h"
+#include "collation/work.h"
 
 namespace underway::collation {
 namespace {
@@ -59,6 +62,78 @@ TEST(Collator, KeysOrderAsValuesCompare) {
       }
     }
   }
+}
+
+std::string Repeated(std::string_view piece, size_t times) {
+  std::string text;
+  for (; times > 0; --times) text += piece;
+  return text;
+}
+
+// Within one of these, digits make numbers, and marks are reordered or join a letter.
+const std::vector<std::vector<std::string_view>> kAlphabets = {
+    {"\u0660", "\u0661", "\u0665", "0", "1", "a"},
+    {"\u06f0", "\u06f1", "\u0966", "\u0967", "\u09e6", "\u09e7", "\uff10", "\uff11", "-"},
+    {"\u0f40", "\u0f71", "\u0f72", "\u0f73", "\u0f80", "\u0f81", "\u0fb2"},
+    {"\u0e81", "\u0eb9", "\u0eba", "\u0ec0", "\u0ec8", " "},
+    {"a", "A", "\u030a", "\u0301", "\u0316", "\u0eba", "\u200b", "\xe2\x82", "\xed\xa0\x80", "😀"},
+    {"か", "カ", "ー", "ゝ", "\u3099", "가", "\u1100", "\u1161", "l", "\u00b7", "\ufffe"},
+    {"0", "1", "5", "a", "c", "h", " ", "\1"}};
+
+// Keys are bytes, so a comparison that agrees with them is a total order.
+TEST(Collator, HasOneOrderInEveryLocaleAndScript) {
+  std::mt19937 random(2);
+  for (int locale = 0; locale < ucol_countAvailable(); ++locale) {
+    for (const char* options :
+         {R"("strength": 2)", R"("numericOrdering": true)", R"("strength": 5)",
+          R"("normalization": true)", R"("backwards": true)",
+          R"("strength": 4, "alternate": "shifted", "numericOrdering": true)"}) {
+      const std::string spec =
+          fmt::format(R"({{"locale": "{}", {}}})", ucol_getAvailable(locale), options);
+      const Collator* const collator = Load(bson::FromJson(spec));
+      for (size_t i = 0; i < 350; ++i) {
+        const auto text = [&, &alphabet = kAlphabets[i % kAlphabets.size()]](size_t most) {
+          std::string made;
+          for (size_t left = random() % most; left > 0; --left)
+            made += alphabet[random() % alphabet.size()];
+          return made;
+        };
+        const std::string shared = text(i % 20 == 0 ? 100 : 4);
+        const auto a = bson::OwnedValue::String(shared + text(i % 10 == 0 ? 400 : 4));
+        const auto b = bson::OwnedValue::String(shared + text(4));
+        const int by_keys = Key(a, collator).compare(Key(b, collator));
+        ASSERT_EQ(collator->Compare(a, b), std::clamp(by_keys, -1, 1))
+            << spec << testing::PrintToString(a.value().AsString())
+            << testing::PrintToString(b.value().AsString());
+      }
+    }
+  }
+}
+
+TEST(Collator, RefusesOnlyLongRunsOfMarks) {
+  const Collator* const collator = Of(R"({"locale": "en"})");
+  const auto plain = bson::OwnedValue::String("a");
+  const auto longest = bson::OwnedValue::String(Repeated("\u0301", kMaxMarkRun));
+  const auto refused = bson::OwnedValue::String(Repeated("\u0301", kMaxMarkRun + 1));
+  EXPECT_EQ(collator->Compare(longest, plain), -1);
+  EXPECT_THROW(collator->Compare(refused, plain), Error);
+  EXPECT_THROW(Key(refused, collator), Error);
+  const std::string tibetan = Repeated("\u0f40\u0f71\u0f74\u0f83", 100'000);
+  EXPECT_EQ(Work(tibetan), tibetan.size());
+  const Unlimited as_in_apply;
+  EXPECT_LT(Key(longest, collator), Key(refused, collator));
+}
+
+TEST(Collator, ChargesItsRequest) {
+  const Collator* const collator = Of(R"({"locale": "fr_CA"})");
+  const auto ligatures = bson::OwnedValue::String(Repeated("\ufdfa", 100'000));
+  Operation op;
+  const Operation::Scope scope(op);
+  MemoryCharge held;
+  held.Set(MemoryAccount::kMaxBytes - (4 << 20));
+  EXPECT_THROW(Key(ligatures, collator), Error);
+  op.SetInline(true);
+  EXPECT_THROW(collator->Compare(ligatures, bson::OwnedValue::String("a")), TooLongForInline);
 }
 
 void ExpectIcusKeys(const std::string& locale, int strength, bool case_level, int count) {

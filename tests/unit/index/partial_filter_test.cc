@@ -4,12 +4,29 @@
 
 #include "bson/builder.h"
 #include "bson/json.h"
+#include "collation/collator.h"
+#include "collation/spec.h"
 #include "index/budget.h"
+#include "index/key_version.h"
 #include "index/one_pass.h"
 #include "support/random_bson.h"
 
 namespace underway::index {
 namespace {
+
+TEST(PartialFilter, OnlyAFilterThatOnceHeldOtherDocumentsHasANewKeyVersion) {
+  const auto is_new = [](std::string_view collation, std::string_view filter) {
+    catalog::IndexSpec spec;
+    spec.collator = collation::Parse(bson::FromJson(collation));
+    if (!filter.empty()) spec.partial_filter = bson::FromJson(filter);
+    return KeyVersion(spec) != spec.collator->KeyVersion();
+  };
+  const std::string_view numeric = R"({"locale": "ar", "numericOrdering": true})";
+  EXPECT_TRUE(is_new(numeric, R"({"number": {"$gt": "15"}})"));
+  EXPECT_FALSE(is_new(numeric, R"({"number": {"$gt": 15}})"));
+  EXPECT_FALSE(is_new(numeric, ""));
+  EXPECT_FALSE(is_new(R"({"locale": "en", "strength": 2})", R"({"state": "open"})"));
+}
 
 // Few names and values, so that paths and conditions often meet what they look for.
 class Cases {
