@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "apply/leftover_thread.h"
@@ -22,6 +23,8 @@ using store::Step;
 
 // A step ends once its entries reach this size, so that memtables and jobs get their turn.
 constexpr size_t kStepBytes = 4 << 20;
+// Entries that turn out to write more than this do not share a step.
+constexpr int64_t kMaxSharedStepBytes = 32 << 20;
 // More shares than threads, so that a slow thread holds up little.
 constexpr size_t kSharesPerThread = 4;
 // With few cores a helper only takes a request's, so it waits until apply is far behind.
@@ -40,6 +43,13 @@ size_t IndexWeight(const effect::Write& write, size_t indexes) {
   const size_t logged = write.document.bytes().size();
   const size_t size = std::max<size_t>(write.old_bytes, logged);
   return size - logged + indexes * size * size / 24 / kWorstToWeight;
+}
+
+// That bound holds only while a key has each byte of its document at most once. Paths can overlap,
+// a collated key can be far longer than its string, and a term shorter than any element.
+bool MayOutweigh(const store::BoundTarget& bound) {
+  const index::KeyGenerator* generator = bound.function->generator();
+  return generator != nullptr && (!generator->decodable() || generator->text() != nullptr);
 }
 
 size_t LeastShare(const store::Store& store) {
@@ -66,6 +76,14 @@ std::shared_ptr<const catalog::Catalog> Changed(const catalog::Catalog& before,
 }  // namespace
 
 struct Applier::State {
+  // Where an entry of the run ends.
+  struct Boundary {
+    size_t parts;
+    Position position;
+    Stamp stamp;
+  };
+  struct StepTooLarge {};
+
   State(store::Store& applied_to, int threads, size_t share)
       : store(applied_to),
         helpers("apply-helper", threads - 1),
@@ -82,48 +100,81 @@ struct Applier::State {
   }
 
   // `position` is that of the entry in hand, or of the one before it.
-  void Advance(Step& step, Position position) {
+  Stamp StampAt(Position position) const {
+    return position == in_hand ? stamps.last() : stamp_before;
+  }
+  void Advance(Step& step, Position position) { Advance(step, position, StampAt(position)); }
+
+  void Advance(Step& step, Position position, Stamp stamp) {
     step.SetPosition(position);
     step.SetHistory(history);
-    const Stamp stamp = position == in_hand ? stamps.last() : stamp_before;
     if (std::exchange(stored_stamp, stamp) != stamp) step.SetStamp(stamp);
   }
 
   // Applies the run of writes gathered so far, which reaches up to `through`.
   void FinishRun(Position through) {
     if (through == applied) return;
-    const auto start = Clock::now();
-    store.Run([&](Step& step) {
-      changes.Clear();
-      for (const effect::Writes& writes : run) {
-        if (writes.pieces != 0) pieces.Commit(writes, step);
-        changes.Add(writes, step);
-        applied_writes.Add(static_cast<int64_t>(writes.writes.size()));
+    const Boundary end{run.size(), through, StampAt(through)};
+    try {
+      WriteStep(0, end, measures_run && boundaries.size() > 1 ? kMaxSharedStepBytes : INT64_MAX);
+    } catch (const StepTooLarge&) {
+      // The leader has limited what each entry writes.
+      boundaries.back() = end;
+      for (size_t first = 0; const Boundary& boundary : boundaries) {
+        WriteStep(std::exchange(first, boundary.parts), boundary, INT64_MAX);
       }
-      WriteChanges(step);
-      changes.Clear();  // Its records must not outlive their snapshot.
-      Advance(step, through);
-    });
-    step_time.Record(Clock::now() - start);
-    leftovers.Observe();
-    applied = through;
+    }
+    ClearRun();
+  }
+
+  void ClearRun() {
     run.clear();
+    boundaries.clear();
+    measures_run = false;
     run_bytes = 0;
     before_run.reset();
   }
 
-  void WriteChanges(Step& step) {
+  // Throws StepTooLarge, with nothing written, if it would write over `most_bytes`.
+  void WriteStep(size_t first_part, const Boundary& end, int64_t most_bytes) {
+    const auto start = Clock::now();
+    store.Run([&](Step& step) {
+      changes.Clear();
+      for (const effect::Writes& writes : std::span(run).first(end.parts).subspan(first_part)) {
+        if (writes.pieces != 0) pieces.Commit(writes, step);
+        changes.Add(writes, step);
+        applied_writes.Add(static_cast<int64_t>(writes.writes.size()));
+      }
+      const bool fits = WriteChanges(step, most_bytes);
+      changes.Clear();  // Its records must not outlive their snapshot.
+      if (!fits) throw StepTooLarge{};
+      Advance(step, end.position, end.stamp);
+    });
+    step_time.Record(Clock::now() - start);
+    leftovers.Observe();
+    applied = end.position;
+  }
+
+  bool WriteChanges(Step& step, int64_t most_bytes) {
+    std::atomic<int64_t> room = most_bytes;
     const size_t shares =
         std::min(changes.size() / least_share, (helpers.most_threads() + 1) * kSharesPerThread);
     if (shares < 2 || helpers.most_threads() == 0) {
-      changes.Fill(step.batch(), 0, 1);
-      return;
+      changes.Fill(step.batch(), 0, 1, room);
+      return room >= 0;
     }
+    std::vector<std::unique_ptr<store::Batch>> batches(shares);
+    const auto write = [&](size_t share) {
+      step.WriteAhead(*std::exchange(batches[share], nullptr));
+    };
+    const bool may_give_up = most_bytes != INT64_MAX;
     helpers.ParallelFor(shares, [&](size_t share) {
-      store::Batch batch(step.before());
-      changes.Fill(batch, share, shares);
-      step.WriteAhead(batch);
+      batches[share] = std::make_unique<store::Batch>(step.before());
+      changes.Fill(*batches[share], share, shares, room);
+      if (!may_give_up) write(share);
     });
+    if (may_give_up && room >= 0) helpers.ParallelFor(shares, write);
+    return room >= 0;
   }
 
   void ChangeCatalog(Position position, const catalog::Change& change, int64_t wall_ms) {
@@ -156,12 +207,14 @@ struct Applier::State {
     }
     run_bytes += logged_bytes;
     Gather(std::move(writes));
+    boundaries.push_back({run.size(), position, stamps.last()});
     if (commits_pieces || run_bytes >= kStepBytes) FinishRun(position);
   }
 
   void TakeTransaction(Position position, effect::Transaction transaction, size_t logged_bytes) {
     run_bytes += logged_bytes;
     for (effect::Writes& part : transaction.parts) Gather(std::move(part));
+    boundaries.push_back({run.size(), position, stamps.last()});
     if (run_bytes >= kStepBytes) FinishRun(position);
   }
 
@@ -170,6 +223,8 @@ struct Applier::State {
     const store::CollectionView* collection = before_run->FindCollection(writes.collection);
     const size_t indexes = collection != nullptr ? collection->definition().indexes.size() : 0;
     for (const effect::Write& write : writes.writes) run_bytes += IndexWeight(write, indexes);
+    measures_run = measures_run || (collection != nullptr &&
+                                    std::ranges::any_of(collection->targets(), MayOutweigh));
     run.push_back(std::move(writes));
   }
 
@@ -233,7 +288,9 @@ struct Applier::State {
   Stamp stamp_before;  // The entry in hand.
   Stamp stored_stamp;
   std::vector<effect::Writes> run;
+  std::vector<Boundary> boundaries;
   size_t run_bytes = 0;
+  bool measures_run = false;  // `run_bytes` does not bound what it writes.
   std::shared_ptr<const store::Snapshot> before_run;
   NetChanges changes;
   Pieces pieces;
@@ -255,8 +312,7 @@ Applier::~Applier() = default;
 
 void Applier::Apply(std::span<const Committed> entries) {
   State& s = *state_;
-  s.run.clear();
-  s.run_bytes = 0;
+  s.ClearRun();
   s.leftovers.Observe();  // The store may have been installed anew.
   store::FinishedIndexes& finished = s.store.finished_indexes();
   Position position = s.applied = s.store.Current()->position();

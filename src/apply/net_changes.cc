@@ -107,8 +107,17 @@ void NetChanges::Clear() {
   session_slots_.clear();
 }
 
-void NetChanges::Fill(store::Batch& batch, size_t first, size_t stride) const {
-  for (size_t i = first; i < documents_.size(); i += stride) batch.Change(documents_[i]);
+void NetChanges::Fill(store::Batch& batch, size_t first, size_t stride,
+                      std::atomic<int64_t>& room) const {
+  constexpr size_t kTakenAtOnce = 64 << 10;
+  size_t taken = batch.bytes();
+  for (size_t i = first; i < documents_.size() && room >= 0; i += stride) {
+    batch.Change(documents_[i]);
+    const size_t made = batch.bytes() - taken;
+    if (made < kTakenAtOnce) continue;
+    room -= static_cast<int64_t>(made);
+    taken += made;
+  }
   for (size_t i = first; i < sessions_.size(); i += stride) {
     batch.SetSessionRecord(sessions_[i].key, sessions_[i].value);
   }

@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <deque>
 #include <string>
 #include <string_view>
@@ -30,8 +31,9 @@ class NetChanges {
   void Clear();
 
   size_t size() const { return documents_.size() + sessions_.size(); }
-  // Adds every `stride`th change from `first` on, which spreads both kinds evenly.
-  void Fill(store::Batch& batch, size_t first, size_t stride) const;
+  // Adds every `stride`th change from `first` on, which spreads both kinds evenly. It takes the
+  // bytes that it makes from `room`, which threads may share, and stops once that is below zero.
+  void Fill(store::Batch& batch, size_t first, size_t stride, std::atomic<int64_t>& room) const;
 
  private:
   store::Totals AddWrite(const store::CollectionView& collection, effect::Write write);

@@ -53,6 +53,8 @@ Batch::Batch(const Snapshot& before)
 
 Batch::~Batch() = default;
 
+size_t Batch::bytes() const { return writes_->GetDataSize(); }
+
 void Batch::Change(const DocumentChange& change) {
   if (!Defer(change)) ChangeStored(change);
 }
@@ -141,6 +143,7 @@ void Batch::DiffAll(const DocumentChange& change, bool may_leave_over) {
 bool Batch::LeavesOver(const BoundTarget& bound) {
   if (new_.document || !may_leave_over_ || bound.target.kind != TargetKind::kIndex) return false;
   removed_bytes_ += old_.entries.repeats() * kRepeatBytes;
+  if (old_.document) removed_bytes_ += bound.function->CollationWork(*old_.document);
   if (old_.entries.size() <= 1) return false;
   removed_bytes_ += old_.entries.bytes();
   if (removed_bytes_ <= kMaxEntryBytes) return false;

@@ -52,6 +52,9 @@ class Batch {
   // A piece of an entry that is not whole yet. No value deletes.
   void SetPiece(std::string_view key, std::optional<std::string_view> value);
 
+  // Of what it has not yet written.
+  size_t bytes() const;
+
   // Sends further changes to `layer` instead, or no longer if it is null. Multikey entries stay
   // here: they may come early, and must outlast the withdrawal of the change that made them.
   void Divert(Layer* layer) { layer_ = layer; }

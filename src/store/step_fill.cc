@@ -17,6 +17,7 @@ constexpr int64_t kMaxDocumentBytes = 1 << 20;
 constexpr uint64_t kMaxStoredBytes = 4 << 20;  // Deleted documents take time too.
 constexpr size_t kMaxEntries = 8000;
 constexpr size_t kMaxFilledBytes = 2 << 20;
+constexpr size_t kMaxCollationWork = 1 << 20;
 
 }  // namespace
 
@@ -31,6 +32,7 @@ bool Step::Fill(const catalog::Collection& definition, const Copy& copy,
   }
   std::vector<std::tuple<Prefix, std::string, std::string>> made;
   size_t bytes = 0;
+  size_t work = 0;
   DocumentKey key;
   Entries entries;
   for (const Target& target : targets) {
@@ -38,6 +40,8 @@ bool Step::Fill(const catalog::Collection& definition, const Copy& copy,
     const TargetFunction function(target.kind, index != nullptr ? &index->spec : nullptr);
     uint32_t multikey = 0;
     for (Cursor cursor = collection->ScanDocuments(); cursor.Valid(); cursor.Next()) {
+      work += function.CollationWork(cursor.document());
+      if (work > kMaxCollationWork) return false;
       key.Assign(copy, cursor.document());
       if (!function.Generate(cursor.document(), key, entries, kMaxFilledBytes)) return false;
       multikey |= entries.multikey();

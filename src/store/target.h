@@ -40,6 +40,10 @@ inline constexpr size_t kRepeatBytes = 8;
 // What the index entries of one document may take in all, in one copy. The leader refuses to write
 // a document past this, and apply removes the entries of a stored one gradually (leftovers.h).
 inline constexpr size_t kMaxEntryBytes = size_t{64} << 20;
+// Tables hold hundreds of shorter keys. The first and last key of each table stay in memory, and
+// longer keys are held back while those take more than the second figure.
+inline constexpr size_t kLongKeyBytes = 256 << 10;
+inline constexpr uint64_t kMaxTableBoundsBytes = uint64_t{128} << 20;
 
 // The entries of one document for one target, in key order, apart from its multikey entries.
 // Reusable, and free of allocation once warm. Values may borrow the document's bytes.
@@ -134,6 +138,10 @@ class TargetFunction {
   // Gives up, and returns false, once index keys made from arrays pass `most_key_bytes`.
   bool Generate(bson::View document, const DocumentKey& key, Entries& out,
                 size_t most_key_bytes = SIZE_MAX) const;
+  // See index::KeyGenerator.
+  size_t CollationWork(bson::View document) const {
+    return generator_ ? generator_->CollationWork(document) : 0;
+  }
   // Null unless it is an index.
   const index::KeyGenerator* generator() const { return generator_.get(); }
 

@@ -54,12 +54,13 @@ class ApplierTest : public testing::TestWithParam<catalog::Format> {
   std::optional<test::RandomLog> log_;
 };
 
+int Steps() {
+  const std::string text = metrics::RenderAll();
+  const std::string name = "underway_apply_step_seconds_count ";
+  return std::stoi(text.substr(text.find(name) + name.size()));
+}
+
 TEST_P(ApplierTest, DocumentsThatMayHaveHugeIndexEntriesDoNotShareAStep) {
-  const auto steps = [] {
-    const std::string text = metrics::RenderAll();
-    const std::string name = "underway_apply_step_seconds_count ";
-    return std::stoi(text.substr(text.find(name) + name.size()));
-  };
   AddIndexes();
   const catalog::CollectionId collection = db_.Current()->Find(kNs)->definition().id;
   std::vector<std::string> entries;
@@ -68,9 +69,35 @@ TEST_P(ApplierTest, DocumentsThatMayHaveHugeIndexEntriesDoNotShareAStep) {
         bson::Builder().Add("_id", id).Add("text", std::string(128 << 10, 'x')).Finish();
     entries.push_back(effect::Encode({0, effect::Writes{collection, {{.document = document}}}}));
   }
-  const int before = steps();
+  const int before = Steps();
   db_.Apply(entries);
-  EXPECT_EQ(steps() - before, 10);
+  EXPECT_EQ(Steps() - before, 10);
+}
+
+TEST_P(ApplierTest, SmallDocumentsThatProveToHaveHugeIndexEntriesDoNotShareAStep) {
+  std::string key = R"({"tags": 1)", path = "a", value = '"' + std::string(1200, 'x') + '"';
+  for (int depth = 0; depth < 30; ++depth, path += ".a") {
+    key += fmt::format(R"(, "{}": 1)", path);
+    value = fmt::format(R"({{"a": {}}})", value);
+  }
+  db_.CommitIndex(kNs, test::Spec("overlapping", key + "}"));
+  std::string tags = "0";
+  for (int tag = 1; tag < 120; ++tag) tags += fmt::format(", {}", tag);
+  const catalog::CollectionId collection = db_.Current()->Find(kNs)->definition().id;
+  std::vector<std::string> entries;
+  for (int id = 0; id < 9; ++id) {
+    const bson::Document document =
+        bson::FromJson(fmt::format(R"({{"_id": {}, "a": {}, "tags": [{}]}})", id, value, tags));
+    entries.push_back(effect::Encode({0, effect::Writes{collection, {{.document = document}}}}));
+    entries.push_back(effect::Encode({.body = effect::Tick()}));
+  }
+  const Position end = db_.Current()->position() + entries.size();
+  const int before = Steps();
+  db_.Apply(entries);
+  EXPECT_EQ(Steps() - before, 9);
+  EXPECT_EQ(db_.Current()->position(), end);
+  EXPECT_EQ(db_.Current()->Find(kNs)->count(), 9);
+  EXPECT_THAT(db_.Errors(kNs), IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, ApplierTest,
