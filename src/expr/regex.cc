@@ -34,6 +34,7 @@ constexpr int kSearchesBeforeCompiling = 1000;
 // Of all compiled patterns. Twenty bytes can compile to twenty thousand, and a query can hold many.
 constexpr int64_t kMaxCompiledBytes = 256 << 20;
 std::atomic<int64_t> compiled_bytes = 0;
+thread_local Regex::Group* current_group = nullptr;
 
 template <class T>
 using Owned = std::unique_ptr<T, void (*)(T*)>;
@@ -133,6 +134,24 @@ void ChargeOperation(int64_t work) {
   const int64_t ticks = (uncharged += work) / kWorkPerTick;
   uncharged %= kWorkPerTick;
   if (Operation* const op = Operation::Current()) op->Tick(ticks);
+}
+
+// PCRE2 looks up the other case of every character of a caseless range, which takes milliseconds
+// for a wide one. This errs high.
+int64_t WorkOfRanges(std::string_view pattern, uint32_t flags) {
+  constexpr int64_t kWideRangeWork = 2500 * kWorkPerTick;
+  if ((flags & PCRE2_CASELESS) == 0 && pattern.find("(?") == std::string_view::npos) return 0;
+  int64_t work = 0;
+  for (size_t at = pattern.find('-', pattern.find('['));
+       at != std::string_view::npos && at + 1 < pattern.size(); at = pattern.find('-', at + 1)) {
+    const std::string_view end = pattern.substr(at + 1);
+    const auto lead = static_cast<uint8_t>(end[0]);
+    const bool numbered = lead == '\\' && end.size() > 2 && end[2] == '{';
+    const bool wide =
+        numbered ? end.substr(0, 8).find('}') == std::string_view::npos : lead >= 0xf0;
+    work += wide ? kWideRangeWork : numbered || lead >= 0xe0 ? kWideRangeWork / 32 : 0;
+  }
+  return work;
 }
 
 // The interpreter's two widths, behind the same names.
@@ -274,10 +293,32 @@ class Regex::Program {
   mutable Owned<pcre2_code> compiled_{nullptr, pcre2_code_free};
 };
 
+Regex::Group::Group() : outer_(std::exchange(current_group, this)) {}
+
+Regex::Group::~Group() { current_group = outer_; }
+
+size_t Regex::Group::bytes() const {
+  size_t bytes = 0;
+  for (const auto& [source, program] : programs_) bytes += program ? program->bytes() : 0;
+  return bytes;
+}
+
 Regex::Regex(std::string_view pattern, std::string_view options, Code invalid) {
+  auto* const shared = current_group != nullptr
+                           ? &current_group->programs_[{std::string(pattern), std::string(options)}]
+                           : &program_;
+  if (*shared == nullptr) {
+    Compile(pattern, options, invalid);
+    *shared = program_;
+  }
+  program_ = *shared;
+}
+
+void Regex::Compile(std::string_view pattern, std::string_view options, Code invalid) {
   if (pattern.size() > kMaxPatternBytes) {
     Fail(invalid, "Regular expression is invalid: it is longer than {} bytes", kMaxPatternBytes);
   }
+  ChargeOperation(WorkOfRanges(pattern, ParseOptions(options)));
   int error = 0;
   PCRE2_SIZE offset = 0;
   Owned<pcre2_code> code(pcre2_compile(Units(pattern), pattern.size(), ParseOptions(options),

@@ -5,8 +5,10 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -15,7 +17,27 @@
 namespace underway::expr {
 
 class Regex {
+  class Program;
+
  public:
+  // While one exists, it counts the patterns that this thread compiles, and equal ones share a
+  // program.
+  class Group {
+   public:
+    Group();
+    ~Group();
+    Group(const Group&) = delete;
+    Group& operator=(const Group&) = delete;
+
+    size_t bytes() const;
+
+   private:
+    friend class Regex;
+
+    Group* const outer_;
+    std::map<std::pair<std::string, std::string>, std::shared_ptr<const Program>> programs_;
+  };
+
   // The whole match, then each group, as parts of the subject. Nothing for one that took no part.
   using Captures = std::vector<std::optional<std::string_view>>;
 
@@ -30,7 +52,8 @@ class Regex {
   std::optional<Captures> Find(std::string_view subject, size_t offset = 0) const;
 
  private:
-  class Program;
+  void Compile(std::string_view pattern, std::string_view options, Code invalid);
+
   std::shared_ptr<const Program> program_;
 };
 

@@ -12,8 +12,7 @@
 
 namespace underway::write {
 
-// Tables hold hundreds of shorter keys.
-inline constexpr size_t kLongKeyBytes = 256 << 10;
+using store::kLongKeyBytes;
 
 class LongKeys {
  public:

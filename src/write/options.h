@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string>
 
+#include "store/target.h"
+
 namespace underway::write {
 
 // Past this, applied entries leave the overlay even if a slow evaluator still needs them, and
@@ -15,8 +17,8 @@ struct Options {
   std::string spill_directory;        // Where a larger one, run as a job, sorts its _ids.
   size_t atomic_documents = 1 << 20;  // That such an atomic change may touch.
   size_t overlay_bytes = kMaxOverlayBytes;
-  uint64_t long_key_bytes = uint64_t{128} << 20;  // See LongKeys.
-  bool ticks = true;                              // Off only in tests that count entries.
+  uint64_t long_key_bytes = store::kMaxTableBoundsBytes;  // See LongKeys.
+  bool ticks = true;                                      // Off only in tests that count entries.
 };
 
 }  // namespace underway::write

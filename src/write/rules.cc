@@ -5,8 +5,10 @@
 
 #include "bson/builder.h"
 #include "bson/shell_text.h"
+#include "collation/work.h"
 #include "text/definition.h"
 #include "write/long_keys.h"
+#include "write/sequencer.h"
 
 namespace underway::write {
 namespace {
@@ -14,13 +16,19 @@ namespace {
 constexpr size_t kMaxKeyFieldsBytes = 1024;
 constexpr size_t kMostListedNames = 16;  // More are searched in their set.
 
-bool Contains(const index::Keys& keys, std::string_view key) {
-  return std::ranges::binary_search(std::views::iota(size_t{0}, keys.size()), key, {},
-                                    [&](size_t i) { return keys[i]; });
+std::optional<size_t> Find(const index::Keys& keys, std::string_view key) {
+  const size_t found = *std::ranges::lower_bound(std::views::iota(size_t{0}, keys.size()), key, {},
+                                                 [&](size_t i) { return keys[i]; });
+  return found < keys.size() && keys[found] == key ? std::optional(found) : std::nullopt;
 }
 
-size_t Cost(const index::Keys& keys, size_t doc_key_bytes) {
-  return keys.bytes() + keys.size() * (doc_key_bytes + store::kEntryOverheadBytes) +
+// Of each entry, besides its key.
+size_t Overhead(const index::Keys& keys, size_t doc_key_bytes) {
+  return doc_key_bytes + keys.hint_bytes() + store::kEntryOverheadBytes;
+}
+
+size_t Cost(const index::Keys& keys, size_t doc_key_bytes, size_t collation_work) {
+  return std::max(keys.bytes(), collation_work) + keys.size() * Overhead(keys, doc_key_bytes) +
          (std::max(keys.combinations(), keys.size()) - keys.size()) * store::kRepeatBytes;
 }
 
@@ -35,12 +43,26 @@ size_t Cost(const index::Keys& keys, size_t doc_key_bytes) {
               : "");
 }
 
+// Makes the keys of a stored document, unless that alone is too costly, and returns their Cost.
+size_t CostOfStored(const Rule& rule, bson::View stored, size_t doc_key_bytes, index::Keys& keys) {
+  const size_t work = rule.generator.CollationWork(stored);
+  if (work > index::kMaxCollationWork) {
+    if (rule.index->state == catalog::IndexState::kCommitted) return store::kMaxEntryBytes + 1;
+    throw Wait{0, "the document is too costly for an index build, which is about to fail"};
+  }
+  Operation* const op = Operation::Current();
+  if (op != nullptr) op->Tick(static_cast<int64_t>(work / collation::kWorkPerTick));
+  const collation::Unlimited never_refused;
+  rule.generator.Generate(stored, keys, {.op = op});
+  return Cost(keys, doc_key_bytes, work);
+}
+
 }  // namespace
 
 bool Rule::Holds(bson::View document, std::string_view key) const {
   index::Keys keys;
   generator.Generate(document, keys);
-  return Contains(keys, key);
+  return Find(keys, key).has_value();
 }
 
 Rules::Rules(const catalog::Catalog& catalog, std::shared_ptr<const catalog::Collection> collection,
@@ -127,7 +149,7 @@ Rules::Checked Rules::Check(std::optional<bson::View> old,
   Checked checked;
   size_t new_bytes = 0;
   size_t old_bytes = 0;
-  size_t unchanged_bytes = 0;
+  size_t spared_bytes = 0;
   const index::PartialFilter::Together together(
       old, rules_, [](const Rule& rule) { return rule.generator.partial(); });
   for (const Rule& rule : rules_) {
@@ -139,26 +161,33 @@ Rules::Checked Rules::Check(std::optional<bson::View> old,
         FailTooCostly(new_bytes < old_bytes);
       }
     }
-    if (old) rule.generator.Generate(*old, old_keys, limits);
-    if (old) old_bytes += Cost(old_keys, place.old_bytes);
+    if (old) old_bytes += CostOfStored(rule, *old, place.old_bytes, old_keys);
     if (!document) continue;
+    if (old_bytes > store::kMaxEntryBytes) FailTooCostly(/*stored=*/true);
+    const size_t work = rule.generator.CollationWork(*document);
+    if (work > index::kMaxCollationWork)
+      throw index::CollationWorkError(work, rule.index->spec.name);
     rule.generator.Generate(*document, keys, limits);
     if (keys.unindexable() != index::Unindexable::kNo) {
       throw index::UnindexableError(keys.unindexable(), rule.index->spec.name);
     }
-    new_bytes += Cost(keys, place.new_bytes);
-    if (std::max(old_bytes, new_bytes) > store::kMaxEntryBytes)
-      FailTooCostly(new_bytes < old_bytes);
+    new_bytes += Cost(keys, place.new_bytes, work);
+    if (new_bytes > store::kMaxEntryBytes) FailTooCostly(/*stored=*/false);
     for (size_t i = 0; i < keys.size(); ++i) {
-      const bool kept = old && Contains(old_keys, keys[i]);
-      if (kept && place.stays)
-        unchanged_bytes += keys[i].size() + place.new_bytes + store::kEntryOverheadBytes;
+      const std::optional<size_t> kept = old ? Find(old_keys, keys[i]) : std::nullopt;
+      if (kept && place.stays) {
+        // The old entry is not removed, but a new value overwrites it.
+        spared_bytes += keys[i].size() + Overhead(old_keys, place.old_bytes);
+        if (keys.hint() == old_keys.hint() && keys.own_hint(i) == old_keys.own_hint(*kept)) {
+          spared_bytes += keys[i].size() + Overhead(keys, place.new_bytes);
+        }
+      }
       checked.adds_long_key |= !kept && keys[i].size() > kLongKeyBytes;
       if (!kept && rule.index->RefusesDuplicates())
         checked.claims.push_back({&rule, std::string(keys[i])});
     }
   }
-  checked.entry_bytes = old_bytes + new_bytes - 2 * unchanged_bytes;
+  checked.entry_bytes = old_bytes + new_bytes - spared_bytes;
   return checked;
 }
 

@@ -42,12 +42,14 @@ class Rules {
     // Keys that the old document had are not claims, so a duplicate from before Enforce blocks no
     // other update.
     std::vector<Claim> claims;
-    // About the memory that apply takes for the index entries added and removed.
+    // About the memory that apply takes for the index entries added, changed and removed, or as
+    // many bytes as take the same time.
     size_t entry_bytes = 0;
     bool adds_long_key = false;  // Of over kLongKeyBytes.
   };
   // Throws if any index, even an unfinished one, cannot hold `document`, or if its entries or those
   // that it replaces pass store::kMaxEntryBytes. A delete is never refused. Needs one of the two.
+  // Throws Wait while an unfinished index would take too long to make the keys of `old`.
   Checked Check(std::optional<bson::View> old, std::optional<bson::View> document) const;
 
   // The fields of `document` that decide its keys. None if they are large, or if only _id does.

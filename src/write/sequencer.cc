@@ -117,7 +117,11 @@ void Sequencer::Append(std::span<Part> parts) {
 std::shared_ptr<const Rules> Sequencer::RulesFor(const catalog::Catalog& catalog,
                                                  std::string_view ns) {
   const std::lock_guard lock(bases_mutex_);
-  return RulesOf(catalog, ns, transactions_rules_);
+  // No later redefinition would take the rules of a name that is gone out of the cache.
+  const std::shared_ptr<const store::Snapshot> now = store_.Current();
+  const bool lasts = now->catalog().Find(ns) != nullptr && RedefinedAt(ns) <= now->position();
+  RulesCache own;
+  return RulesOf(catalog, ns, lasts ? transactions_rules_ : own);
 }
 
 Position Sequencer::Log(Term term, std::string payload, std::span<const std::string> redefined) {
