@@ -23,7 +23,7 @@ enum class Need : uint8_t {
 struct Progress {
   // Every index of the job is complete here, or the collection is in the job's format.
   bool complete = false;
-  // The member is complete but holds an unindexable document, or its verdict found duplicates.
+  // The member holds a document that is unindexable or too costly, or its verdict found duplicates.
   std::optional<Error> objection;
   // A scan of the job's unique indexes that began after Enforce was applied found no duplicate.
   bool verdict_clean = false;

@@ -68,6 +68,8 @@ void Builder::Bind() {
              .references = state_.references};
   source_.targets.functions.resize(state_.targets.size());
   if (migrating()) source_.targets.new_copy = collection.layout().next;
+  const catalog::Job* job = snapshot->catalog().FindJob(work_.job);
+  if (!migrating() && job != nullptr && job->running()) source_.targets.limits = &limits_;
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
     if (const store::BoundTarget* bound = collection.FindTarget(state_.targets[slot])) {
       targets_[slot] = bound->target;

@@ -142,6 +142,7 @@ class Builder {
 
   // Derived from `state_` and the store.
   std::vector<store::Target> targets_;  // By slot. Without a prefix if it was dropped.
+  BuildLimits limits_{store_};
   ScanSource source_;
   std::optional<std::vector<std::string>> scan_cuts_;
   std::optional<MergePass> pass_;

@@ -59,6 +59,8 @@ class DryRun {
         .snapshot = [this] { return snapshot_; },
         .collection = collection.definition().id,
         .targets = {{std::make_shared<store::TargetFunction>(store::TargetKind::kIndex, &spec_)}}};
+    BuildLimits limits(env_.store);
+    source.targets.limits = &limits;
     if (columns) source.paths = source.targets.Paths();
     RangeSet left(AllKeys());
     const std::vector<std::string> cuts = PlanScan(env_, collection, left);

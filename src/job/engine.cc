@@ -364,6 +364,7 @@ class Engine::Parts {
       if (!local.need && !IsComplete(snapshot, job)) continue;
       coordinator::Progress& progress = view.progress[id];
       progress.stalled = local.stalled;
+      progress.objection = local.objection;
       progress.need = local.need.value_or(coordinator::Need::kNothing);
       const Tally& tally = local.reading.tally;
       if (job.kind == catalog::JobKind::kMigration) {

@@ -16,6 +16,7 @@
 #include <string>
 #include <vector>
 
+#include "job/build_limits.h"
 #include "job/reference.h"
 #include "sort/radix.h"
 #include "store/cached_documents.h"
@@ -29,6 +30,8 @@ struct Targets {
   std::vector<std::shared_ptr<const store::TargetFunction>> functions;
   // Their copy, if it is not the documents' own.
   std::optional<store::Copy> new_copy;
+  // Null unless the indexes may yet be refused.
+  BuildLimits* limits = nullptr;
 
   // What they read of a document: first the fields of each index in turn. None if they need it all.
   std::optional<std::vector<std::string>> Paths() const;
@@ -98,7 +101,7 @@ class EntryMaker {
   [[gnu::always_inline]] bool MakePlain(Slot& slot, std::string_view document_key, auto& sink) {
     if (slot.plain->LeavesOut(slot.values)) return true;
     const size_t room = 1 + store::PlainEntry::MostBytes(slot.values, document_key);
-    if (room > large_.least_bytes) return false;
+    if (room > large_.least_bytes || room > store::kLongKeyBytes) return false;
     Write(slot, slot.values, document_key, slot.plain->Hint(slot.values), room, sink);
     AddMarks(slot, slot.plain->Marks(slot.values), sink);
     return true;
@@ -187,6 +190,7 @@ class EntryMaker {
   }
 
   void Make(const Slot& slot, bson::View document, auto& sink) {
+    if (targets_.limits != nullptr) BuildLimits::CheckWork(slot.function, document, key_);
     const bool small =
         slot.function.generator() == nullptr || document.bytes().size() < large_.least_bytes;
     if (small && slot.function.Generate(document, key_, entries_, large_.least_bytes)) {
@@ -224,6 +228,7 @@ class EntryMaker {
   }
 
   void Pour(const Slot& slot, const store::Entries& entries, auto& sink) const {
+    if (targets_.limits != nullptr) targets_.limits->CheckKeys(slot.number, entries, key_);
     for (const store::Entry& entry : entries) Put(slot, entry, sink);
     if (entries.multikey() != 0) sink.AddMultikey(slot.number, entries.multikey());
   }

@@ -39,6 +39,7 @@ uint64_t EstimateBuild(const store::CollectionView& collection, catalog::JobId j
     if (!cursor.Valid()) continue;
     uint64_t bytes = 0;
     for (const index::KeyGenerator& generator : generators) {
+      if (generator.CollationWork(cursor.document()) > index::kMaxCollationWork) continue;
       generator.Generate(cursor.document(), keys);
       for (size_t i = 0; i < keys.size(); ++i) bytes += keys[i].size() + cursor.key().size();
     }

@@ -151,6 +151,7 @@ LocalState Runner::State(catalog::JobId job) const {
     if (failure.work.job != job || overcome) continue;
     state.note = failure.message;
     state.stalled = true;
+    if (failure.too_costly) state.objection.emplace(kTooCostly, failure.message);
   }
   for (const auto& [record, task] : tasks_) {
     if (task.work.job != job || !Builds(task.work) || task.settled) continue;
@@ -495,8 +496,11 @@ void Runner::Failed(const Work& work, const std::exception& failure) {
   store_failed_ = store_failed_ || !durable;
   Failure& record = failures_[work.record];
   const auto delay = std::clamp<Clock::duration>(2 * record.delay, kFirstRetry, kLastRetry);
-  record = {
-      .work = work, .message = failure.what(), .delay = delay, .retry_at = Clock::now() + delay};
+  record = {.work = work,
+            .message = failure.what(),
+            .too_costly = code == kTooCostly,
+            .delay = delay,
+            .retry_at = Clock::now() + delay};
 }
 
 }  // namespace underway::job

@@ -42,6 +42,7 @@ struct LocalState {
   bool working = false;  // It has a thread, which has yet to make the result durable.
   bool judging = false;  // Its verdict is wanted.
   std::optional<Verdict> verdict;
+  std::optional<Error> objection;  // See BuildLimits.
 };
 
 class Runner {
@@ -83,6 +84,7 @@ class Runner {
   struct Failure {
     Work work;
     std::string message;
+    bool too_costly = false;
     Clock::duration delay{};
     Deadline retry_at;
   };

@@ -1,8 +1,6 @@
 """Open bugs of builds and migrations."""
 
-import re
 import time
-from pathlib import Path
 
 from harness import wait_until
 from job_tools import BY_FIRM, Invoices, unique_build_behind_a_paused_one
@@ -27,20 +25,6 @@ def test_a_working_job_has_a_recent_checkpoint_while_flushes_are_slow(make_set):
             assert job.on(member).get("checkpointAgeSeconds", 0) <= 10
     finally:
         disk.heal()
-
-
-@known_bug("KB76", "the first and last key of each table that a build makes stay in memory")
-def test_indexes_over_long_stored_values_take_little_memory_at_a_start(make_set):
-    members = make_set(1)
-    shop = members.client.shop
-    shop.c.insert_many({"v": letter * 15_000_000} for letter in "ab")
-    shop.command("createIndexes", "c", indexes=[{"key": {"v": 1, f"k{i}": 1}} for i in range(6)])
-    [member] = members.members
-    member.stop()
-    members.start()
-    status = Path(f"/proc/{member.process.pid}/status").read_text()
-    # Writes may add 128 MiB of such keys. These alone are 172 MiB, and each is held several times.
-    assert int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) >> 10 < 300
 
 
 @known_bug("KB592", "a paused unique build that too few members hold delays every later one")
