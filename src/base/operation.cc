@@ -38,9 +38,10 @@ const std::shared_ptr<MemoryAccount>& Operation::memory() {
 }
 
 void Operation::Refill() {
-  RequirePool();
+  if (is_inline()) throw TooLongForInline{};
   Check();
   const bool yields = ++refills_ > kRefillsBeforeYielding;
+  if (yields) RequirePool();
   ticks_left_ = yields ? kTicksPerYield : kInlineTicks;
   if (yields) YieldToShortRequests();
 }

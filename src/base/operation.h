@@ -37,6 +37,14 @@ class Operation {
    private:
     Operation* outer_;
   };
+  // Stands between the short part of a request that cannot run again and the long part.
+  class Gate {
+   public:
+    virtual ~Gate() = default;
+    // Waits until long work may begin. It may throw as Check does.
+    virtual void Pass() = 0;
+  };
+
   // Null outside any Scope.
   static Operation* Current() { return current_; }
 
@@ -54,7 +62,11 @@ class Operation {
   // For work that is long by its nature.
   void RequirePool() const {
     if (is_inline()) throw TooLongForInline{};
+    if (gate_ != nullptr) std::exchange(gate_, nullptr)->Pass();
   }
+  // It is passed at RequirePool, or after some milliseconds' worth of ticks.
+  void SetGate(Gate* gate) { gate_ = gate; }
+  bool is_before_gate() const { return gate_ != nullptr; }
 
   void SetInline(bool on_network_thread) {
     inline_.store(on_network_thread, std::memory_order_relaxed);
@@ -95,6 +107,7 @@ class Operation {
   Deadline deadline_ = kNoDeadline;
   int64_t ticks_left_ = kInlineTicks;
   int64_t refills_ = 0;
+  mutable Gate* gate_ = nullptr;
   std::atomic<bool> inline_ = false;
   Disk disk_ = Disk::kAllowed;
   std::atomic<bool> killed_ = false;

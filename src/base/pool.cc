@@ -62,12 +62,23 @@ bool Sleep(const std::stop_token& stop, Clock::duration duration) {
   return !std::condition_variable_any().wait_for(lock, stop, duration, stopped);
 }
 
+Pool::Absence::Absence(Pool& pool) : pool_(pool) {
+  const std::lock_guard lock(pool_.mutex_);
+  ++pool_.absences_;
+  if (!pool_.stopping_ && pool_.tasks_.size() > pool_.idle_threads_) pool_.StartThread();
+}
+
+Pool::Absence::~Absence() {
+  const std::lock_guard lock(pool_.mutex_);
+  --pool_.absences_;
+}
+
 Pool::Pool(std::string name, int threads, Clock::duration linger)
     : name_(std::move(name)), most_threads_(threads), linger_(linger) {}
 
 void Pool::Post(std::function<void()> task) {
   std::unique_lock lock(mutex_);
-  const bool wants_thread = tasks_.size() >= idle_threads_ && threads_.size() < most_threads_;
+  const bool wants_thread = tasks_.size() >= idle_threads_ && present_threads() < most_threads_;
   if (stopping_ || (wants_thread && !StartThread() && threads_.empty())) {
     lock.unlock();
     task();
@@ -113,6 +124,11 @@ size_t Pool::queued() const {
   return tasks_.size() - std::min(tasks_.size(), idle_threads_);
 }
 
+bool Pool::full() const {
+  const std::lock_guard lock(mutex_);
+  return tasks_.size() >= idle_threads_ && present_threads() >= most_threads_;
+}
+
 bool Pool::Overloaded(ClientId client) {
   const std::lock_guard lock(mutex_);
   return !backlog_.Admits(client, tasks_.size(), begun_);
@@ -142,6 +158,7 @@ void Pool::Work(Threads::iterator self) {
     lock.unlock();
     std::exchange(task, nullptr)();
     lock.lock();
+    if (!stopping_ && present_threads() > most_threads_) break;  // Another has taken its place.
     ++idle_threads_;
   }
   if (stopping_) return;

@@ -24,6 +24,18 @@ bool Sleep(const std::stop_token& stop, Clock::duration duration);
 
 class Pool {
  public:
+  // While one exists, the thread of the task that made it does not count against the pool's limit.
+  class Absence {
+   public:
+    explicit Absence(Pool& pool);
+    ~Absence();
+    Absence(const Absence&) = delete;
+    Absence& operator=(const Absence&) = delete;
+
+   private:
+    Pool& pool_;
+  };
+
   Pool(std::string name, int threads, Clock::duration linger = std::chrono::seconds(10));
   ~Pool() { Stop(); }
 
@@ -35,6 +47,8 @@ class Pool {
   void ParallelFor(size_t pieces, const std::function<void(size_t)>& work);
   size_t most_threads() const { return most_threads_; }
   size_t queued() const;
+  // Whether one more task would have to wait for a thread.
+  bool full() const;
   // Whether one more task would join a standing queue that is too long. Ask at each arrival.
   bool Overloaded(ClientId client);
 
@@ -44,6 +58,7 @@ class Pool {
  private:
   using Threads = std::list<std::thread>;
 
+  size_t present_threads() const { return threads_.size() - std::min(threads_.size(), absences_); }
   bool StartThread();
   void Work(Threads::iterator self);
 
@@ -58,6 +73,7 @@ class Pool {
   bool stopping_ = false;
   Threads threads_;
   size_t idle_threads_ = 0;
+  size_t absences_ = 0;
 };
 
 }  // namespace underway

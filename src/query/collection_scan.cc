@@ -297,6 +297,7 @@ bool CollectionScan::ReadAhead(Operation& op) {
     pieces_.emplace_back(shared_, std::move(range), columns);
   }
   if (pieces_.size() < 2) return true;
+  op.RequirePool();
   for (Piece& piece : pieces_) {
     if (shared_.reducer != nullptr) piece.ReduceInto(shared_.reducer->NewPart());
   }
