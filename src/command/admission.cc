@@ -7,6 +7,7 @@
 #include "command/audit.h"
 #include "command/change_streams.h"
 #include "command/fetch_first.h"
+#include "command/mirroring.h"
 #include "command/service.h"
 #include "command/transactions.h"
 #include "command/trusted_collections.h"
@@ -27,6 +28,8 @@ constexpr std::chrono::milliseconds kClosePoll{10};
 
 void Authorize(const Call& call) {
   const std::string_view database = call.request().database;
+  // Anyone can make a pass, so it needs the right to lift its block.
+  if (!PassOf(call.request()).empty()) call.Require(auth::Level::kAdmin, auth::kAdminDatabase);
   // Its snapshot is pinned before its handler can say which right it needs.
   const bool pins = call.request().command->kind == Kind::kRead &&
                     (call.request().snapshot_read || call.request().in_transaction);
