@@ -7,6 +7,7 @@
 #include "cli/options.h"
 #include "cli/stop_signals.h"
 #include "cli/terminal.h"
+#include "mirror/abort.h"
 #include "mirror/cutover.h"
 #include "mirror/run.h"
 
@@ -101,13 +102,26 @@ struct ScopeOptions : EndsOptions {
   std::string where;
 };
 
-struct Check : ScopeOptions {
+struct ConsentOptions : ScopeOptions {
   void AddTo(CLI::App& command) {
     ScopeOptions::AddTo(command);
+    command
+        .add_option("--accept", consents, "Go on in spite of this risk, which an obstacle names")
+        ->delimiter(',')
+        ->check(CLI::IsMember({mirror::kBlockingOthers, mirror::kOpeningOthers,
+                               mirror::kUnblockedUsers, mirror::kUnknownBlock, mirror::kLateLift}));
+  }
+
+  mirror::Consents consents;
+};
+
+struct Check : ConsentOptions {
+  void AddTo(CLI::App& command) {
+    ConsentOptions::AddTo(command);
     command.add_flag("--no-users", no_users, "Copy no users");
   }
   bool Run() const {
-    const mirror::Options options{Scope(), !no_users};
+    const mirror::Options options{Scope(), !no_users, 0, consents};
     Link source(Source()), target(Target());
     const Plan plan = MakePlan(source, target, options, /*thorough=*/true);
     bson::Builder result = client::Command("ok", plan.obstacles.empty());
@@ -133,7 +147,7 @@ struct RunMirror : Check {
         ->check(CLI::NonNegativeNumber);
   }
   bool Run() const {
-    const mirror::Options options{Scope(), !no_users, docs_per_second};
+    const mirror::Options options{Scope(), !no_users, docs_per_second, consents};
     const StopSignals signals;
     std::stop_source stop;
     const std::jthread watcher([&](const std::stop_token& ended) {
@@ -184,9 +198,9 @@ struct ShowStatus : TargetOptions {
   }
 };
 
-struct Finish : ScopeOptions {
+struct Finish : ConsentOptions {
   void AddTo(CLI::App& command) {
-    ScopeOptions::AddTo(command);
+    ConsentOptions::AddTo(command);
     command
         .add_option("--max-pause-seconds", max_pause_seconds,
                     "Give up if the source's writes have been stopped for this long")
@@ -195,8 +209,9 @@ struct Finish : ScopeOptions {
   bool Run() const {
     Link source(Source()), target(Target());
     ProgressDisplay display;
-    const auto pause = mirror::Finish(source, target, Scope(),
-                                      std::chrono::seconds(max_pause_seconds), ShowOn(display));
+    const auto pause = mirror::Finish(
+        source, target,
+        {Scope(), consents, std::chrono::seconds(max_pause_seconds), ShowOn(display)});
     std::string message = "The copies agree. The source refuses writes, and the target takes them.";
     if (pause)
       message +=
@@ -210,30 +225,22 @@ struct Finish : ScopeOptions {
 struct Abort : EndsOptions {
   void AddTo(CLI::App& command) {
     EndsOptions::AddTo(command);
-    command.add_flag("--discard", discard,
-                     "Also delete the target's copy, and let the target take writes");
+    CLI::Option* discard =
+        command.add_flag("--discard", options.discard,
+                         "Also forget the mirror, and delete the copy that it has made");
+    command.add_flag("--forget", options.forget, "Also forget the mirror, but keep its copy")
+        ->excludes(discard);
+    command
+        .add_flag("--accept-data-loss", options.accept_data_loss,
+                  "Delete the copy even if it may be the only one, or the live one")
+        ->needs(discard);
   }
   bool Run() const {
     Link target(Target());
-    const mirror::Control control = mirror::Abort(target);
-    if (control.comparisons > 0) {
-      try {
-        Link source(Source());
-        ReleaseSource(source, target, RequireMirror(source, target).id);
-      } catch (const Error&) {
-        if (control.blocks_source) throw;  // Otherwise it may be gone for good.
-      }
-    }
-    if (!discard) {
-      return PrintDone(
-          "Aborted. The source goes on. The target keeps its copy, for `mirror run` to resume or "
-          "--discard to delete.");
-    }
-    Discard(target, control.id);
-    return PrintDone("Aborted. The source goes on, and the target's copy is deleted.");
+    return PrintDone(mirror::Abort([this] { return Source(); }, target, options));
   }
 
-  bool discard = false;
+  mirror::AbortOptions options;
 };
 
 struct Remove : ScopeOptions {

@@ -88,6 +88,17 @@ void SplitIds(Call& call) {
   reply.Close();
 }
 
+// The leader judges it before it logs the change, so the log's entry is as it always was.
+write::Precondition HasEpoch(const Call& call, const std::string& name) {
+  const auto expected = call.arguments().Optional("ifEpoch", bson::ToInteger);
+  if (!expected) return nullptr;
+  return [name, expected = *expected](const catalog::Catalog& catalog) {
+    const catalog::WriteBlock* block = catalog.write_blocks.Find(name);
+    if (const int64_t epoch = block != nullptr ? block->epoch : -1; epoch != expected)
+      Fail(Code::kUserWritesBlocked, "the write block's epoch is {}, not {}", epoch, expected);
+  };
+}
+
 void SetWriteBlock(Call& call) {
   RequireSetVersion7(call, "a write block");
   const bson::Element definition = call.request().body.front();
@@ -96,12 +107,15 @@ void SetWriteBlock(Call& call) {
                         {"name", "epoch", "scope", "incoming"});
   const Arguments scope("scope", known.Document("scope"), {"db", "except", "where"});
   catalog::CheckWhere(scope.Document("where"));
-  ChangeCatalog(call, catalog::SetWriteBlock{std::string(ToString(known["name"])),
-                                             bson::record::Get<catalog::WriteBlock>(definition)});
+  const std::string name(ToString(known["name"]));
+  ChangeCatalog(call,
+                catalog::SetWriteBlock{name, bson::record::Get<catalog::WriteBlock>(definition)},
+                nullptr, HasEpoch(call, name));
 }
 
 void LiftWriteBlock(Call& call) {
-  ChangeCatalog(call, catalog::SetWriteBlock{std::string(ToString(call.request().body.front()))});
+  const std::string name(ToString(call.request().body.front()));
+  ChangeCatalog(call, catalog::SetWriteBlock{name}, nullptr, HasEpoch(call, name));
 }
 
 void ListWriteBlocks(Call& call) {
@@ -204,8 +218,8 @@ std::vector<Command> MirroringCommands() {
   };
   return {
       {"splitIds", SplitIds, Kind::kRead, Need::kRead, {"parts"}},
-      admin("setWriteBlock", SetWriteBlock, Kind::kChange),
-      admin("liftWriteBlock", LiftWriteBlock, Kind::kChange),
+      admin("setWriteBlock", SetWriteBlock, Kind::kChange, {"ifEpoch"}),
+      admin("liftWriteBlock", LiftWriteBlock, Kind::kChange, {"ifEpoch"}),
       admin("listWriteBlocks", ListWriteBlocks, Kind::kRead, {"cursor"}),
       admin("exportWriteResults", ExportWriteResults, Kind::kRead, {"from"}),
       admin("importWriteResults", ImportWriteResults, Kind::kChange),

@@ -4,11 +4,9 @@
 #include <thread>
 
 #include "bson/fields.h"
-#include "bson/json.h"
-#include "collation/spec.h"
-#include "mirror/plan.h"
+#include "mirror/departure.h"
+#include "mirror/holds.h"
 #include "mirror/schema.h"
-#include "mirror/users.h"
 
 namespace underway::mirror {
 namespace {
@@ -20,62 +18,94 @@ constexpr auto kPausePollInterval = 2ms;
 // Of `run`, while the target answers.
 constexpr auto kLongestSilence = 15s;
 constexpr auto kLongestCountedPoll = 200ms;
-
-// By `_id`, since one statement may be too large to be atomic.
-int64_t DeleteMatches(Link& link, const Namespace& ns, bson::View where) {
-  const bson::Document batch_size = Command("batchSize", 1000).Finish();
-  bson::Builder find = Command("find", ns.collection);
-  find.Add("filter", where).Open("projection").Add("_id", 1).Close().AddAll(batch_size);
-  const bson::Document command = find.Add("collation", collation::SpecOf(nullptr)).Finish();
-  int64_t deleted = 0;
-  link.Retry([&] {
-    client::Cursor cursor(link, ns.database, command);
-    do {
-      std::string statements;
-      for (const bson::Element& row : cursor.batch()) {
-        bson::Builder statement(std::move(statements));
-        statement.Open("q").AddAll(ToDocument(row)).AddAll(where).Close();
-        statements =
-            statement.Add("limit", 1).Add("collation", collation::SpecOf(nullptr)).FinishBytes();
-      }
-      if (statements.empty()) continue;
-      const bson::Document reply = link.WriteEach("delete", ns, {"deletes", statements});
-      client::ThrowIfFailed(reply);
-      deleted += ToInteger(bson::Field(reply, "n"));
-    } while (cursor.Advance(batch_size));
-  });
-  return deleted;
-}
+constexpr auto kLongestLift = 5s;
 
 // The `run` of the next mirror may have failed or not yet begun. So one that has already passed
 // does so again only while that holds, and if no other can be meant.
 void CheckIsMeant(Link& source, Link& target, const Control& latest, const Scope& named) {
   const bool unnamed = named == Scope();
   const bool matches = latest.Moves(named);
-  if (latest.stage != Stage::kFinished) {
-    if (!unnamed && !matches) throw Halt("the mirror under way is of {}", latest.Describe());
-    return;
-  }
-  const bool is_repeat = unnamed && !latest.reported && latest.scope.where.empty();
-  if (!(matches || is_repeat) || !StillBlocks(source, latest) || OthersBlock(target, latest)) {
+  if (latest.stage == Stage::kFinished) {
+    const bool is_repeat = unnamed && !latest.reported && latest.scope.where.empty();
+    if ((matches || is_repeat) && StillHolds(source, target, latest)) return;
     throw Halt("no mirror to this target is under way. The last one, of {}, had already finished",
                latest.Describe());
   }
+  if (!unnamed && !matches) throw Halt("the mirror under way is of {}", latest.Describe());
+  if (latest.stage == Stage::kAgreed) {
+    if (!FindDeparture(source, target, latest)) throw Halt("{}", kLiftedAfterAgreeing);
+  } else if (latest.is_of_0_6_0()) {
+    throw Halt("release 0.6.0 began this mirror: start `mirror run` of this release first");
+  } else if (latest.stage == Stage::kRunning && HasLapsed(target, latest)) {
+    throw Halt("{}", kLapsed);
+  }
 }
 
-Control BeginPause(Link& source, Link& target, const std::string& id) {
-  if (!TakePauseTurn(source, id)) {
-    return FailFinish(source, target, id,
-                      "another mirror of the source is in its pause. Repeat this once that one has "
-                      "finished or been aborted",
-                      [](const Control&) { return true; });
+// Returns the record once the finish has passed or failed.
+Control AwaitOutcome(Link& source, Link& target, Control control, const FinishOptions& options,
+                     std::optional<Clock::time_point>& paused_at) try {
+  const std::string id = control.id;
+  const auto fail = [&](std::string_view why) {
+    return FailFinish(source, target, id, why,
+                      [&](const Control& now) { return now.revision == control.revision; });
+  };
+  Clock::duration silence{};
+  for (Status status; control.finishing();) {
+    const Clock::time_point began = Clock::now();
+    if (control.stage != Stage::kStopping || !paused_at) paused_at = began;
+    if (silence > kLongestSilence) {
+      control = fail("`mirror run` is not going");
+    } else if (control.stage == Stage::kReady) {
+      control = Update(target, id, [](Control& now) {
+        ++now.pauses;
+        return std::exchange(now.stage, Stage::kStopping) == Stage::kReady;
+      });
+    } else if (began - *paused_at > options.longest_pause) {
+      control = fail(kPauseTooLong);
+    } else {
+      std::this_thread::sleep_for(control.stage == Stage::kStopping ? kPausePollInterval
+                                                                    : kPollInterval);
+      const int64_t saved_ms = std::exchange(status, LoadRecord<Status>(target, id)).saved_ms;
+      options.show(status);
+      control = Reload(target, id);
+      silence += std::min<Clock::duration>(Clock::now() - began, kLongestCountedPoll);
+      if (status.saved_ms != saved_ms) silence = {};
+    }
   }
-  // MongoDB's one block may be another mirror's, or an operator's.
-  const bool blocked = !source.set().is_underway && !source.Blocks().empty();
-  return Update(target, id, [&](Control& now) {
-    ++now.pauses;
-    now.blocks_source |= !blocked;
-    return std::exchange(now.stage, Stage::kStopping) == Stage::kReady;
+  return control;
+} catch (const Halt&) {
+  throw;
+} catch (const Error& error) {
+  Fail(error.code(),
+       "the outcome is unknown, and the finish may yet pass. Repeat it, or run `mirror abort`, "
+       "once both sets answer: {}",
+       error.what());
+}
+
+// A record in a backup or a dump knows nothing of what the mirror has done since.
+bool IsOriginal(Link& target, const Control& control) {
+  return control.is_of_0_6_0() ? !target.set().is_underway || !HasLapsed(target, control)
+                               : control.target_id == target.set().id;
+}
+
+void LiftTargetsBlock(Link& target, const Control& control) {
+  if (target.set().is_underway) {
+    if (!LiftBlock(target, control.TargetBlock()) && FindBlock(target, control.block))
+      throw Halt("{}", kLiftedAfterAgreeing);
+    return;
+  }
+  holds::LiftAll(target, [&](const std::vector<WriteBlock>& blocks) {
+    const Control now = Reload(target, control.id);
+    if (now.stage != Stage::kAgreed) return false;
+    if (now.guarded() && !now.is_of_0_6_0()) {
+      const auto own = std::ranges::find(blocks, now.block, &WriteBlock::name);
+      if (own == blocks.end()) return false;
+      if (own->epoch != now.epoch) throw Halt("{}", kLiftedAfterAgreeing);
+    }
+    const std::optional<Obstacle> obstacle = CheckTargetsBlocks(target, now, blocks);
+    if (!obstacle) return true;
+    throw Halt("neither set takes writes until you repeat `mirror finish`: {}. {}",
+               obstacle->problem, obstacle->remedy);
   });
 }
 
@@ -90,45 +120,47 @@ Control RequireMirror(Link& source, Link& target) {
   return control;
 }
 
-std::optional<Clock::duration> Finish(Link& source, Link& target, const Scope& named,
-                                      std::chrono::milliseconds longest_pause,
-                                      const std::function<void(const Status&)>& show) {
-  const Control latest = RequireMirror(source, target);
-  CheckIsMeant(source, target, latest, named);
-  const std::string& id = latest.id;
-  Control control = Update(target, id, [&](Control& now) {
+std::optional<std::string> WhyNoPause(Link& source, Link& target, const Control& control,
+                                      Rivals& rivals) {
+  std::vector<Obstacle> obstacles = CheckWriters(source, target, control, rivals);
+  // The `run` of a finish that has just failed may still be waiting for its answer.
+  for (const Deadline end = Clock::now() + kLongestLift; holds::HasUnansweredLift(source);) {
+    std::this_thread::sleep_for(kPollInterval);
+    if (Clock::now() < end) continue;
+    return fmt::format(
+        "MongoDB has not answered an earlier request to lift its block, which could still undo "
+        "this finish's. Let that process end, and repeat this. If it has died, and no proxy still "
+        "holds its request, give --accept {}",
+        kLateLift);
+  }
+  if (obstacles.empty()) return std::nullopt;
+  obstacles.front().remedy.pop_back();  // Its full stop.
+  return obstacles.front().problem + ". " + obstacles.front().remedy;
+}
+
+std::optional<Clock::duration> Finish(Link& source, Link& target, const FinishOptions& options) {
+  Control control = RequireMirror(source, target);
+  CheckIsMeant(source, target, control, options.named);
+  const std::string id = control.id;
+  if (options.consents.contains(kLateLift) && holds::HasUnansweredLift(source))
+    holds::ForgetUnansweredLifts(source);
+  control = Update(target, id, [&](Control& now) {
+    now.consents.insert(options.consents.begin(), options.consents.end());
+    return !options.consents.empty();
+  });
+  if (Rivals rivals; control.stage == Stage::kRunning) {  // The comparison may take hours.
+    if (const auto why = WhyNoPause(source, target, control, rivals)) throw Halt("{}", *why);
+  }
+  control = Update(target, id, [&](Control& now) {
     if (now.stage != Stage::kRunning && now.stage != Stage::kReady) return false;
     now.stage = Stage::kComparing;
     ++now.comparisons;
-    now.longest_pause_ms = longest_pause.count();
+    now.longest_pause_ms = options.longest_pause.count();
     now.failure.clear();
     return true;
   });
-  const auto fail = [&](std::string_view why) {
-    return FailFinish(source, target, id, why,
-                      [&](const Control& now) { return now.revision == control.revision; });
-  };
   std::optional<Clock::time_point> paused_at;
-  Clock::duration silence{};
-  for (Status status; control.finishing();) {
-    const Clock::time_point began = Clock::now();
-    if (control.stage != Stage::kStopping || !paused_at) paused_at = began;
-    if (silence > kLongestSilence) {
-      control = fail("`mirror run` is not going");
-    } else if (control.stage == Stage::kReady) {
-      control = BeginPause(source, target, id);
-    } else if (began - *paused_at > longest_pause) {
-      control = fail(kPauseTooLong);
-    } else {
-      std::this_thread::sleep_for(control.stage == Stage::kStopping ? kPausePollInterval
-                                                                    : kPollInterval);
-      const int64_t saved_ms = std::exchange(status, LoadRecord<Status>(target, id)).saved_ms;
-      show(status);
-      control = Update(target, id, [](Control&) { return false; });
-      silence += std::min<Clock::duration>(Clock::now() - began, kLongestCountedPoll);
-      if (status.saved_ms != saved_ms) silence = {};
-    }
-  }
+  control = AwaitOutcome(source, target, control, options, paused_at);
   if (!control.passed()) {
     ReleaseSource(source, target, id);
     throw Halt("the finish has failed, and the source goes on: {}",
@@ -136,8 +168,10 @@ std::optional<Clock::duration> Finish(Link& source, Link& target, const Scope& n
   }
   OpenTarget(target, id);
   const Clock::time_point opened = Clock::now();
-  Update(target, id, [](Control& now) { return !std::exchange(now.reported, true); });
-  EndPassedPause(source, id);
+  control = Update(target, id, [](Control& now) {
+    return now.stage == Stage::kFinished && !std::exchange(now.reported, true);
+  });
+  if (control.stage != Stage::kFinished) throw Halt("the mirror was aborted");
   return paused_at ? std::optional(opened - *paused_at) : std::nullopt;
 }
 
@@ -149,127 +183,68 @@ Control FailFinish(Link& source, Link& target, const std::string& id, std::strin
     now.failure = why;
     return true;
   });
-  if (control.blocks_source) ReleaseSource(source, target, id);
+  if (control.may_block_source() && !control.passed() && control.stage != Stage::kStopping)
+    ReleaseSource(source, target, id);
   return control;
 }
 
 // The blocks are listed first, so that none of them belongs to a later pause than the record shows.
-void ReleaseSource(Link& source, Link& target, const std::string& id, bool was_late) {
-  const auto load = [&] { return Update(target, id, [](Control&) { return false; }); };
-  const auto is_due = [](const Control& now) {
-    return now.stage == Stage::kStopping || now.passed();
+bool ReleaseSource(Link& source, Link& target, const std::string& id) {
+  const Control control = Reload(target, id);
+  const auto unwanted = [&](const std::string& name) {
+    if (!control.HasNamed(name)) return false;
+    const Control now = Reload(target, id);
+    return name != now.PauseName() || !(now.stage == Stage::kStopping || now.passed());
   };
-  std::vector<catalog::WriteBlock> blocks;
-  Control before;
-  const auto must_lift = [&] { return !is_due(before) && (before.blocks_source || was_late); };
-  source.Retry([&] {
-    for (const auto& [name, operation] : source.PendingBlocks()) {
-      before = load();
-      if (!must_lift()) return;
-      if (!before.HasSet({name})) continue;
-      source.Run("admin", Command("killOp", 1).Add("op", operation).Finish());
-      Fail(Code::kExceededTimeLimit, "the source is still setting the mirror's write block");
+  holds::CallOff(source, unwanted);
+  const bool is_its_source = control.source_id == source.set().id;
+  if (control.nameless_block && is_its_source && !source.set().is_underway)
+    holds::Adopt(source, control.SourceBlock(kSealed), /*in_its_place=*/true);
+  for (bool raced = true; std::exchange(raced, false);) {
+    for (const WriteBlock& block : ListBlocks(source)) {
+      if (!unwanted(block.name)) continue;
+      if (!IsUnsealed(block) && (block.epoch > kSealed || !IsOriginal(target, control)))
+        return false;
+      raced |= !LiftBlock(source, block);
     }
-    blocks = source.BlocksNow();
-    before = load();
-  });
-  if (is_due(before)) return;
-  if (!must_lift()) return EndPauseTurn(source, id);
-  for (const catalog::WriteBlock& block : blocks) {
-    if (before.HasSet(block)) source.LiftBlock(block.name);
   }
-  const Control after = Update(target, id, [&](Control& now) {
-    return now.pauses == before.pauses && std::exchange(now.blocks_source, false);
+  if (!is_its_source || control.stage == Stage::kStopping || control.passed()) return true;
+  Update(target, id, [&](Control& now) {
+    now.nameless_block = false;
+    return std::exchange(now.released, control.pauses) < control.pauses;
   });
-  // MongoDB's block has no name, so a process that stood still may have lifted a later pause's.
-  if (!source.set().is_underway && is_due(after)) {
-    source.SetBlock(after.SourceBlock());
-    return ReleaseSource(source, target, id, true);
-  }
-  EndPauseTurn(source, id);
+  return true;
 }
 
-void EndPassedPause(Link& source, const std::string& id) try {
-  EndPauseTurn(source, id);
-} catch (const Error&) {  // NOLINT(bugprone-empty-catch): a repeated finish tries again.
-}
-
-void OpenTarget(Link& target, const std::string& id) {
-  const Control control = Update(target, id, [](Control&) { return false; });
-  if (control.stage != Stage::kAgreed) return;
-  if (target.set().is_underway || control.returns) target.LiftBlock(id);
+// Applications may already have replaced or changed such an index.
+void ResumeExpiry(Link& target, const std::string& id) {
   for (const Pair& pair : LoadRecord<Contents>(target, id).pairs) {
+    if (pair.held_expiry.empty() || target.set().is_underway) continue;
     const Namespace ns = Namespace::Parse(pair.ns);
+    std::set<std::string, std::less<>> held;
+    try {
+      target.ForEach(ns.database, Command("listIndexes", ns.collection).Finish(),
+                     [&](bson::View index) {
+                       if (client::NumberIn(index, "expireAfterSeconds") == INT32_MAX)
+                         held.emplace(ToString(bson::Field(index, "name")));
+                     });
+    } catch (const Error& error) {
+      if (error.code() != Code::kNamespaceNotFound) throw;
+    }
     for (const bson::Document& index : pair.held_expiry) {
+      if (!held.contains(ToString(bson::Field(index, "name")))) continue;
       target.Change(ns.database, Command("collMod", ns.collection).Add("index", index));
     }
   }
+}
+
+void OpenTarget(Link& target, const std::string& id) {
+  const Control control = Reload(target, id);
+  if (control.stage != Stage::kAgreed) return;
+  ResumeExpiry(target, id);
+  LiftTargetsBlock(target, control);
   Update(target, id,
          [](Control& now) { return std::exchange(now.stage, Stage::kFinished) == Stage::kAgreed; });
-}
-
-Control Abort(Link& target) {
-  Control control = Update(target, RequireControl(target).id, [](Control& now) {
-    return std::exchange(now.stage, Stage::kAborted) < Stage::kAgreed;
-  });
-  if (!control.passed()) return control;
-  OpenTarget(target, control.id);
-  throw Halt(
-      "the mirror has finished, so the target takes the writes. To go back, run a mirror the other "
-      "way");
-}
-
-void Discard(Link& target, const std::string& id) {
-  const Control control = Update(target, id, [](Control& now) {
-    ++now.epoch;
-    return std::exchange(now.stage, Stage::kDiscarding) >= Stage::kAborted;
-  });
-  if (control.stage != Stage::kDiscarding) throw Halt("`mirror run` has just resumed the mirror");
-  if (target.set().is_underway) target.SetBlock(control.TargetBlock());
-  Authorize(target, control);
-  for (size_t session = 0; session < kSessions; ++session) TakeSession(target, control, session);
-  const auto contents = LoadRecord<Contents>(target, id);
-  const Listing listing = List(target, control.scope);
-  std::set<std::string> copies;
-  for (const Pair& pair : contents.pairs)
-    copies.insert(CurrentUuid(target.set(), listing, pair.target_uuid));
-  const bson::View where = control.scope.where;
-  for (const auto& [name, listed] : listing) {
-    const bool is_copy = copies.contains(listed.uuid);
-    if (where.empty() && (is_copy || listed.is_view)) {
-      target.Drop(Namespace::Parse(name));
-    } else if (is_copy) {
-      DeleteMatches(target, Namespace::Parse(name), where);
-    }
-  }
-  if (!control.returns) DropUsers(target, contents.users);
-  if (target.set().is_underway) target.LiftBlock(id);
-  Forget(target, id);
-}
-
-// A mirror that brings the firm back lifts the block, and so voids the pass of these deletes.
-int64_t RemoveFirm(Link& source, Link& target, const Scope& scope) {
-  std::optional<int64_t> deleted;
-  for (const Control& control : LoadFinished(target)) {
-    const Scope asked{
-        scope.database.empty() ? control.scope.database : scope.database, {}, scope.where};
-    if (control.source_id != source.set().id || !control.Moves(asked) ||
-        !StillBlocks(source, control))
-      continue;
-    Update(target, control.id, [](Control& now) { return !std::exchange(now.removed, true); });
-    source.UsePass(control.SourceBlock().Pass());
-    deleted = deleted.value_or(0);
-    const std::vector<Pair> moved = LoadRecord<Contents>(target, control.id).pairs;
-    for (const auto& [name, listed] : List(source, control.scope)) {
-      if (std::ranges::count(moved, listed.uuid, &Pair::source_uuid) == 0) continue;
-      *deleted += DeleteMatches(source, Namespace::Parse(name), scope.where);
-    }
-  }
-  if (!deleted) {
-    throw Halt("no mirror of {} from --from to --to has finished, or it has come back since",
-               bson::ToJson(scope.where));
-  }
-  return *deleted;
 }
 
 }  // namespace underway::mirror

@@ -1,5 +1,4 @@
-// The end of a mirror: `finish`, `abort` and `remove`. See state.h for the invariant that they
-// keep.
+// `finish`, which moves the writes to the target. See state.h for the invariant that it keeps.
 #pragma once
 
 #include <chrono>
@@ -7,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "mirror/state.h"
+#include "mirror/writers.h"
 
 namespace underway::mirror {
 
@@ -17,32 +16,32 @@ inline constexpr std::string_view kPauseTooLong =
 // The target's latest mirror. Throws Halt unless it is from this source.
 Control RequireMirror(Link& source, Link& target);
 
+// What rules a pause out, and what to do about it.
+std::optional<std::string> WhyNoPause(Link& source, Link& target, const Control& control,
+                                      Rivals& rivals);
+
+struct FinishOptions {
+  Scope named;  // The scope that the operator gave, if any.
+  Consents consents;
+  std::chrono::milliseconds longest_pause{};
+  std::function<void(const Status&)> show;
+};
+
 // Has `run` compare the sets and stop the source, and then opens the target. Returns about how long
-// neither took writes, if it saw that. If it throws Halt, the source takes writes again.
-// `named` is the scope that the operator gave, if any.
-std::optional<Clock::duration> Finish(Link& source, Link& target, const Scope& named,
-                                      std::chrono::milliseconds longest_pause,
-                                      const std::function<void(const Status&)>& show);
+// neither took writes, if it saw that.
+std::optional<Clock::duration> Finish(Link& source, Link& target, const FinishOptions& options);
 
 // Records that a finish which is under way and `applies` cannot pass, and then releases the source.
 Control FailFinish(Link& source, Link& target, const std::string& id, std::string_view why,
                    const std::function<bool(const Control&)>& applies);
 
-// Lifts what blocks the mirror has set in the source, unless they are due. With `was_late` the
-// caller may have set one after another process had released the source.
-void ReleaseSource(Link& source, Link& target, const std::string& id, bool was_late = false);
+// Lifts what blocks the mirror has set in the source, unless they are due. False if one must stay,
+// because the mirror may have finished after this copy of its record was made.
+bool ReleaseSource(Link& source, Link& target, const std::string& id);
 
+// Gives the TTL indexes of a MongoDB target their real times.
+void ResumeExpiry(Link& target, const std::string& id);
 // Lets the target of a mirror that has agreed take writes and expire documents. Any process may.
 void OpenTarget(Link& target, const std::string& id);
-// Lets the source's other mirrors pause. It never throws, since the mirror has passed either way.
-void EndPassedPause(Link& source, const std::string& id);
-
-// Records that no finish can pass, which ends `run`. The caller must then release the source.
-Control Abort(Link& target);
-// Deletes what an aborted mirror has copied, lifts the target's block, and forgets the mirror.
-void Discard(Link& target, const std::string& id);
-
-// Deletes a firm from the set that it has left, and returns how many documents that were.
-int64_t RemoveFirm(Link& source, Link& target, const Scope& scope);
 
 }  // namespace underway::mirror

@@ -1,27 +1,14 @@
 #include "mirror/link.h"
 
-#include "bson/record.h"
+#include <charconv>
+
+#include "bson/fields.h"
 #include "collation/spec.h"
 
 namespace underway::mirror {
 namespace {
 
 using bson::Field;
-
-// MongoDB does not retry this command's own write conflicts.
-bson::Document SetBlockMode(client::Client& client, bson::View mode) {
-  const bson::Document command = Command("setUserWriteBlockMode", 1).AddAll(mode).Finish();
-  bson::Document reply;
-  client.Retry([&] {
-    try {
-      reply = client.Run("admin", command);
-    } catch (const Error& error) {
-      if (error.code() != Code::kWriteConflict) throw;
-      throw Error(Code::kExceededTimeLimit, error.what());
-    }
-  });
-  return reply;
-}
 
 struct Identity {
   std::string id;
@@ -48,6 +35,17 @@ void CheckSame(const Set& set, const Identity& now) {
 
 }  // namespace
 
+// Both kinds of token begin with a tag and the cluster time, in hexadecimal.
+uint64_t TokenTime(bson::View token) {
+  const std::string_view text = ToString(Field(token, "_data"));
+  uint64_t time = 0;
+  if (text.size() < 18 || !text.starts_with("82") ||
+      std::from_chars(text.data() + 2, text.data() + 18, time, 16).ec != std::errc()) {
+    Fail(Code::kProtocolError, "the source's resume tokens are of an unknown kind");
+  }
+  return time;
+}
+
 Set Set::Connect(const client::Uri& uri) {
   client::Client client(uri);
   const bson::Document hello = client.Run("admin", Command("hello", 1).Finish());
@@ -60,13 +58,15 @@ Set Set::Connect(const client::Uri& uri) {
           .clock_ahead_ms = clock.AsDate() - WallMillis()};
   set.is_underway = client.IsUnderway();
   try {
-    if (set.is_underway) Link(set).Blocks();  // A lesser user would see only some databases.
+    // A lesser user would see only some databases.
+    if (set.is_underway)
+      client.ForEach("admin", Command("listWriteBlocks", 1).Finish(), [](bson::View) {});
     const Identity identity = IdentityOf(client, set.is_underway);
     set.id = identity.id;
     set.force = identity.force;
   } catch (const Error& error) {
     if (error.code() == Code::kCommandNotFound) {
-      throw Halt("upgrade the set {} to release 0.6.0 or later first", set.name);
+      throw Halt("upgrade the set {} to release 0.6.1 or later first", set.name);
     }
     if (error.code() != Code::kUnauthorized) throw;
     Fail(error.code(), "log in to the set {} as a user with the role root: {}", set.name,
@@ -145,60 +145,6 @@ uint64_t Link::CommittedTime() {
   bson::Builder find = Command("find", "none");
   find.Add("singleBatch", true).Open("readConcern").Add("level", "majority").Close();
   return client::OperationTime(Run("admin", find.Finish()));
-}
-
-std::vector<catalog::WriteBlock> Link::Blocks() {
-  std::vector<catalog::WriteBlock> blocks;
-  Retry([&] { blocks = BlocksNow(); });
-  return blocks;
-}
-
-std::vector<catalog::WriteBlock> Link::BlocksNow() {
-  std::vector<catalog::WriteBlock> blocks;
-  if (set_.is_underway) {
-    ForEach("admin", Command("listWriteBlocks", 1).Finish(), [&](bson::View block) {
-      blocks.push_back(bson::record::GetFields<catalog::WriteBlock>(block));
-    });
-    return blocks;
-  }
-  constexpr int kUnknown = 0, kEnabled = 2;
-  const bson::Document status = Run("admin", Command("serverStatus", 1).Finish());
-  const auto mode =
-      bson::Optional(ToDocument(Field(status, "repl")), "userWriteBlockMode", bson::ToInteger);
-  if (mode == kUnknown)
-    Fail(Code::kExceededTimeLimit, "{} cannot say whether it blocks writes", set_.name);
-  if (mode == kEnabled) blocks.emplace_back();
-  return blocks;
-}
-
-uint64_t Link::SetBlock(const catalog::WriteBlock& block) {
-  bson::Builder command;
-  bson::record::Put(command, "setWriteBlock", block);
-  return client::OperationTime(
-      set_.is_underway
-          ? Run("admin", command.Finish())
-          : SetBlockMode(*this, Command("global", true).Add("comment", block.name).Finish()));
-}
-
-void Link::LiftBlock(const std::string& name) {
-  set_.is_underway ? Run("admin", Command("liftWriteBlock", name).Finish())
-                   : SetBlockMode(*this, Command("global", false).Finish());
-}
-
-std::vector<Link::PendingBlock> Link::PendingBlocks() {
-  if (set_.is_underway) return {};
-  bson::Builder list = Command("currentOp", 1);
-  // While it writes its record it shows as an insert, with only the comment unchanged.
-  list.Open("command.comment").Add("$regex", "^[0-9a-fA-F]{24}-[0-9]+$").Close();
-  const bson::Document reply = Run("admin", list.Finish());
-  std::vector<PendingBlock> pending;
-  for (const bson::Element& each : ToArray(Field(reply, "inprog"))) {
-    const bson::View operation = ToDocument(each);
-    const bson::Value name = ToDocument(Field(operation, "command"))["comment"];
-    if (!name.is(bson::Type::kString)) continue;
-    pending.push_back({std::string(name.AsString()), ToInteger(Field(operation, "opid"))});
-  }
-  return pending;
 }
 
 }  // namespace underway::mirror

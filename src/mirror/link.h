@@ -25,6 +25,9 @@ class Halt : public Error {
       : Error(Code::kOperationFailed, fmt::format(format, std::forward<Args>(args)...)) {}
 };
 
+// The cluster time of a change stream's resume token.
+uint64_t TokenTime(bson::View token);
+
 struct Set {
   // Throws unless it is a replica set, and the user administers it.
   static Set Connect(const client::Uri& uri);
@@ -76,21 +79,6 @@ class Link : public client::Client {
   bool HasMatch(const Namespace& ns, bson::View filter);
   // A cluster time that a majority has reached, past every write that it has acknowledged.
   uint64_t CommittedTime();
-
-  // MongoDB has one block at most, of all its data and with no name.
-  std::vector<catalog::WriteBlock> Blocks();
-  // MongoDB cannot tell while its global lock is held or awaited. That error may be retried.
-  std::vector<catalog::WriteBlock> BlocksNow();
-  // Returns a cluster time after every write that the block has let through.
-  uint64_t SetBlock(const catalog::WriteBlock& block);
-  void LiftBlock(const std::string& name);
-
-  // MongoDB's SetBlock waits for open transactions and stalls all writes, even if its caller dies.
-  struct PendingBlock {
-    std::string name;
-    int64_t operation = 0;  // For killOp.
-  };
-  std::vector<PendingBlock> PendingBlocks();
 
  private:
   void AddPass(std::string_view pass, bson::Builder& command) const;

@@ -3,8 +3,9 @@
 
 #include <optional>
 #include <string>
+#include <thread>
 
-#include "mirror/state.h"
+#include "mirror/writers.h"
 
 namespace underway::mirror {
 
@@ -14,7 +15,8 @@ class Pause {
 
   Pause(Link& source, Link& target) : source_(source), target_(target) {}
 
-  // Call it with each reading of the control record. It ends a pause that is no longer due.
+  // Call it with each reading of the control record. It ends a pause that is no longer due, and
+  // throws Halt if the target's block has been lifted.
   void Follow(const Control& control);
   // The three steps, in their order. Only after Seal may the record say kAgreed.
   Refusal Prepare(const Control& control);
@@ -29,13 +31,17 @@ class Pause {
   bool overdue() const { return Clock::now() > deadline_; }
 
  private:
+  Refusal WhyLifted() const;
+
   Link& source_;
   Link& target_;
-  int64_t number_ = 0;
+  Rivals rivals_;
+  Deadline check_at_;
+  int64_t number_ = 0;  // Of the pause whose block this process has reserved, which it does once.
   Deadline deadline_;
-  bool blocks_source_ = false;
   uint64_t blocked_at_ = 0;
   uint64_t time_ = 0;
+  std::jthread limit_;
 };
 
 }  // namespace underway::mirror

@@ -2,52 +2,61 @@
 
 #include <algorithm>
 
-#include "bson/compare.h"
+#include "mirror/abort.h"
+#include "mirror/departure.h"
 #include "mirror/schema.h"
 #include "mirror/trials.h"
 #include "mirror/users.h"
+#include "mirror/writers.h"
 
 namespace underway::mirror {
 namespace {
 
-// The target has not changed since the two agreed, so only the source's changes are needed.
-void PlanWayBack(Link& source, const Control& outward, Plan& plan) {
+// The target has not changed since the two agreed, so only the source's changes are needed. That
+// does not hold after an earlier way back, nor for a restored source, which has the same
+// collections under other UUIDs and none of their history.
+void PlanWayBack(Link& source, Link& target, const Reversed& reversed, Plan& plan) {
+  const Control& outward = reversed.outward;
   plan.kind = Plan::Kind::kWayBack;
   plan.control.returns = true;
   plan.control.scope.except = plan.control.left_out = outward.scope.except;
-  plan.start_time = outward.agreed_at;
-  plan.contents = LoadRecord<Contents>(source, outward.id);
-  const bool one_firm = !outward.scope.where.empty();
-  for (Pair& pair : plan.contents.pairs) {
-    std::swap(pair.source_uuid, pair.target_uuid);
-    pair.shared = one_firm;
+  plan.control.TakeDeparture(reversed.departure);
+  plan.contents = LoadRecord<Contents>(target, reversed.departure.name);
+  bool reads_all = !plan.contents.pairs.empty();
+  if (!reads_all) {
+    plan.contents = LoadRecord<Contents>(source, outward.id);
+    for (Pair& pair : plan.contents.pairs) std::swap(pair.source_uuid, pair.target_uuid);
   }
-}
-
-// A restored set has the same collections under other UUIDs, and none of their history.
-void AllowForRestore(Link& source, const Scope& scope, Plan& plan) {
-  const Listing originals = List(source, scope);
-  bool restored = false;
+  const Listing originals = List(source, outward.scope);
+  const Listing copies = List(target, outward.scope);
   for (Pair& pair : plan.contents.pairs) {
+    pair.shared = !outward.scope.where.empty();
+    pair.held_expiry.clear();
+    pair.target_uuid = CurrentUuid(target.set(), copies, pair.target_uuid);
     const std::string uuid = CurrentUuid(source.set(), originals, pair.source_uuid);
-    if (std::exchange(pair.source_uuid, uuid) == uuid) continue;
-    restored = true;
+    reads_all |= std::exchange(pair.source_uuid, uuid) != uuid;
+    if (!reads_all) continue;
     pair.uncopied = CutAt({});
     pair.copied = 0;
   }
   const auto is_view = [](const auto& entry) { return entry.second.is_view; };
   // With no collection to tell by, no history is needed either.
-  if (restored || std::ranges::all_of(originals, is_view)) plan.start_time = source.CommittedTime();
-  if (restored)
-    plan.notes.emplace_back(
-        "The source was restored, so all is read again, and what differs is copied.");
+  plan.start_time = reads_all || std::ranges::all_of(originals, is_view) ? source.CommittedTime()
+                                                                         : outward.agreed_at;
+  if (!reads_all) return;
+  plan.notes.emplace_back(
+      "The source was restored, or an earlier way back was given up. So all is read again, and "
+      "what differs is copied.");
 }
 
 // Its records are then older than what the mirror has done to the source.
 void RefuseRestoredTarget(Link& target, const Plan& plan) {
   const Listing copies = List(target, plan.control.scope);
-  for (const Pair& pair : plan.contents.pairs) {
-    if (CurrentUuid(target.set(), copies, pair.target_uuid) == pair.target_uuid) continue;
+  const auto is_outdated = [&](const Pair& pair) {
+    return CurrentUuid(target.set(), copies, pair.target_uuid) != pair.target_uuid;
+  };
+  if (plan.control.is_of_0_6_0() ? std::ranges::any_of(plan.contents.pairs, is_outdated)
+                                 : plan.control.target_id != target.set().id) {
     throw Halt(
         "the target was restored in the middle of this mirror: run `mirror abort --discard`, and "
         "begin again");
@@ -71,38 +80,27 @@ void CheckRoom(Link& target, const Listing& copies, Plan& plan) {
       continue;
     plan.obstacles.push_back(
         scope.where.empty()
-            ? Obstacle{ns + " already has documents in the target", "Drop or rename it there."}
+            ? Obstacle{ns + " already has documents in the target",
+                       "Rename it there, or use another target. Drop it only if you are sure that "
+                       "it is not live data."}
             : Obstacle{ns + " already has documents of this firm in the target",
                        "Delete them there. If the firm has moved away from there, use `mirror "
                        "remove`."});
   }
 }
 
-bool Overlap(const Scope& a, const Scope& b) {
-  const bool other_firms =
-      !a.where.empty() && !b.where.empty() && bson::Compare(a.where, b.where) != 0;
-  return !other_firms && (a.database.empty() || b.Covers(a.database)) &&
-         (b.database.empty() || a.Covers(b.database));
-}
-
-void CheckBlocks(Link& source, Link& target, Plan& plan) {
-  for (const catalog::WriteBlock& block : target.Blocks()) {
-    if (block.name.empty() || plan.control.Moves(block.scope) ||
-        !Overlap(plan.control.scope, block.scope))
-      continue;
-    plan.obstacles.push_back(
-        {"the target refuses writes to some of this data, which has moved away from it",
-         fmt::format(
-             R"(Use that mirror's --db and --where, or run {{liftWriteBlock: "{}"}} there.)",
-             block.name)});
+// Data that returns by any route takes over the block that it left behind.
+void ChooseBlock(Link& target, Control& control) {
+  for (const WriteBlock& block : ListBlocks(target)) {
+    if (!block.name.empty() && !block.incoming && !IsUnsealed(block) &&
+        control.Moves(block.scope) &&
+        std::ranges::includes(block.scope.except, control.scope.except)) {
+      return control.TakeDeparture(block);
+    }
   }
-  if (const auto name = OthersBlock(source, plan.control)) {
-    plan.obstacles.push_back(
-        {std::string(kNotTheWriter),
-         fmt::format(
-             R"(Mirror it from the set that does. If none should, run {{liftWriteBlock: "{}"}} in the source.)",
-             *name)});
-  }
+  if (!target.set().is_underway) return;
+  control.block = control.id;
+  control.epoch = kReserved;
 }
 
 void CheckSharedIndexes(Link& source, Link& target, const Listing& originals, Plan& plan) {
@@ -145,56 +143,85 @@ void CheckUsers(Link& source, Link& target, Plan& plan) {
                   fmt::join(steps.kept, ", ")));
 }
 
-void NoteLimitsOfBlock(Link& source, Plan& plan) {
-  if (source.set().is_underway) return;
-  if (!source.Blocks().empty()) {
-    plan.notes.emplace_back(
-        "The source already refuses writes. Make sure that this data has not moved to another "
-        "set.");
-  }
-  if (!plan.control.scope.database.empty()) {
-    plan.notes.emplace_back(
-        "`mirror finish` stops the writes to every database of a MongoDB source.");
-  }
-  if (const std::vector<std::string> users = UnblockedUsers(source); !users.empty()) {
-    plan.notes.push_back(fmt::format(
-        "MongoDB cannot stop the writes of these users, so no application may use them: {}.",
-        fmt::join(users, ", ")));
-  }
-}
-
 void Check(Link& source, Link& target, const Options& options, Plan& plan) {
   const Listing originals = List(source, plan.control.SourceScope());
   if (plan.kind == Plan::Kind::kFresh) {
     const Listing copies = List(target, options.scope);
     if (options.scope.where.empty()) SpareTargetsOwn(originals, copies, plan.control.scope);
     CheckRoom(target, copies, plan);
+    ChooseBlock(target, plan.control);
     if (originals.empty()) plan.notes.emplace_back("The source has no such collections yet.");
   }
-  CheckBlocks(source, target, plan);
+  Rivals rivals;
+  std::ranges::move(CheckWriters(source, target, plan.control, rivals),
+                    std::back_inserter(plan.obstacles));
   TryDefinitions(source, target, originals, plan.obstacles);
   if (!options.scope.where.empty()) return CheckSharedIndexes(source, target, originals, plan);
   if (options.scope.database.empty()) CheckAdminDatabase(source, plan);
   if (options.users) CheckUsers(source, target, plan);
-  NoteLimitsOfBlock(source, plan);
-  if (plan.control.returns && !target.set().is_underway && !options.scope.database.empty()) {
-    plan.notes.emplace_back(
-        "`mirror finish` lets every database of a MongoDB target take writes, even one that has "
-        "moved elsewhere.");
+}
+
+// Returns whether the target's latest mirror is the one that is asked for, and sets the plan if so.
+bool PlanToGoOn(Link& source, Link& target, const Options& options, Control last, Plan& plan) {
+  const bool same = last.source_id == source.set().id && last.Moves(options.scope);
+  last.consents.insert(options.consents.begin(), options.consents.end());
+  if (last.stage == Stage::kFinished) {
+    if (!same || !StillHolds(source, target, last)) return false;
+  } else if (same && last.stage == Stage::kAgreed) {
+    if (!FindDeparture(source, target, last)) throw Halt("{}", kLiftedAfterAgreeing);
+  } else {
+    if (same) RecallDeparture(source, target, last);
+    if (!last.passed() && HasLapsed(target, last)) {
+      // Its record is all that can release its source, and a `run` that is only started again must
+      // not turn into a new mirror onto live data.
+      if (!last.may_block_source() &&
+          (!same || FindReversed(source, target, options.scope, options.consents)))
+        return false;
+      throw Halt("the target has an unfinished mirror of {}, but {}", last.Describe(), kLapsed);
+    }
+    if (!same || last.stage == Stage::kDiscarding) {
+      throw Halt(
+          "the target has an unfinished mirror of {}: finish it, or run `mirror abort --discard` "
+          "with that set as --from",
+          last.Describe());
+    }
   }
+  plan.kind = last.passed() ? Plan::Kind::kFinished : Plan::Kind::kResume;
+  plan.control = std::move(last);
+  return true;
+}
+
+void BeginMirror(Link& source, Link& target, const Plan& plan) {
+  const Control& control = plan.control;
+  std::optional<Control> last = plan.last;
+  if (last && last->stage != Stage::kFinished) {
+    ForgetLapsed(target, last->id);
+    last.reset();
+  }
+  const bool reserves = control.block == control.id;
+  if (reserves) SetBlock(target, Reservation(control.block), kNoBlock);
+  SaveRecord(target, control.id, plan.contents);
+  SaveRecord(target, control.id,
+             Checkpoint{control.returns ? plan.start_time : source.CommittedTime()});
+  if (Begin(target, last, control)) return;
+  if (reserves) LiftBlock(target, Reservation(control.block));
+  Forget(target, control.id);
+  throw Halt("another mirror to this target has just begun");
 }
 
 }  // namespace
 
-std::optional<std::string> OthersBlock(Link& link, const Control& control) {
-  for (const catalog::WriteBlock& block : link.Blocks()) {
-    if (!control.HasSet(block) && Overlap(control.scope, block.scope)) return block.name;
-  }
-  return std::nullopt;
-}
-
-bool StillBlocks(Link& source, const Control& finished) {
-  return std::ranges::any_of(source.Blocks(), std::bind_front(&Control::HasSet, &finished));
+bool StillHolds(Link& source, Link& target, const Control& finished) {
+  if (!finished.is_of_0_6_0() && finished.target_id != target.set().id) return false;
+  if (!FindDeparture(source, target, finished, finished.consents)) return false;
+  const std::vector<WriteBlock> blocks = ListBlocks(target);
+  if (target.set().is_underway ? CheckTargetsBlocks(target, finished, blocks).has_value()
+                               : !std::ranges::all_of(blocks, IsReservation))
+    return false;
+  const std::vector<Pair> pairs = LoadRecord<Contents>(target, finished.id).pairs;
+  const Listing copies = List(target, finished.scope);
+  return pairs.empty() ||
+         std::ranges::any_of(pairs, [&](const Pair& pair) { return copies.contains(pair.ns); });
 }
 
 Plan MakePlan(Link& source, Link& target, const Options& options, bool thorough) {
@@ -205,67 +232,57 @@ Plan MakePlan(Link& source, Link& target, const Options& options, bool thorough)
   if (!scope.where.empty() && !(source.set().is_underway && target.set().is_underway)) {
     throw Halt("--where needs Underway at both ends");
   }
+  RequireConditionalBlocks(source);
+  RequireConditionalBlocks(target);
   Plan plan{.last = LoadControl(target),
             .control = {.id = Hex(RandomBytes(12)),
                         .source_id = source.set().id,
                         .source_name = source.set().name,
+                        .target_id = target.set().id,
+                        .consents = options.consents,
                         .scope = scope}};
-  if (const std::optional<Control>& last = plan.last) {
-    const bool same = last->source_id == source.set().id && last->Moves(scope);
-    if (last->stage != Stage::kFinished && (!same || last->stage == Stage::kDiscarding)) {
-      throw Halt(
-          "the target has an unfinished mirror of {}: finish it, or run `mirror abort --discard`",
-          last->Describe());
-    }
-    if (same && (last->stage != Stage::kFinished || StillBlocks(source, *last))) {
-      plan.kind = last->passed() ? Plan::Kind::kFinished : Plan::Kind::kResume;
-      plan.control = *last;
-      if (last->passed()) return plan;
-      plan.contents = LoadRecord<Contents>(target, last->id);
-      RefuseRestoredTarget(target, plan);
-      if (!thorough) return plan;
-    }
+  if (plan.last && PlanToGoOn(source, target, options, *plan.last, plan)) {
+    if (plan.kind == Plan::Kind::kFinished) return plan;
+    plan.contents = LoadRecord<Contents>(target, plan.control.id);
+    RefuseRestoredTarget(target, plan);
+    if (!thorough) return plan;
+  } else if (const auto reversed = FindReversed(source, target, scope, options.consents)) {
+    PlanWayBack(source, target, *reversed, plan);
   }
-  for (const Control& outward : LoadFinished(source)) {
-    if (plan.kind != Plan::Kind::kResume && outward.agreed_at > plan.start_time &&
-        outward.source_id == target.set().id && outward.Moves(scope) && !outward.removed &&
-        StillBlocks(target, outward)) {
-      PlanWayBack(source, outward, plan);
-    }
-  }
-  if (plan.kind == Plan::Kind::kWayBack) AllowForRestore(source, scope, plan);
   Check(source, target, options, plan);
   return plan;
 }
 
-Control TakeOver(Link& source, Link& target, const Plan& plan) {
-  const std::string& id = plan.control.id;
-  if (plan.kind != Plan::Kind::kResume) {
-    const bool returns = plan.kind == Plan::Kind::kWayBack;
-    SaveRecord(target, id, plan.contents);
-    SaveRecord(target, id, Checkpoint{returns ? plan.start_time : source.CommittedTime()});
-    if (!Begin(target, plan.last, plan.control)) {
-      Forget(target, id);
-      throw Halt("another mirror to this target has just begun");
-    }
+bool TakeTargetsBlock(Link& target, const Control& control) {
+  if (!control.guarded()) return !HasLapsed(target, control);
+  while (true) {
+    const std::optional<WriteBlock> block = FindBlock(target, control.block);
+    if (!block || block->epoch >= control.epoch)
+      return block && block->incoming && block->epoch == control.epoch;
+    if (SetBlock(target, control.TargetBlock(), block->epoch)) return true;
   }
-  Control control = Update(target, id, [](Control& now) {
+}
+
+Control TakeOver(Link& source, Link& target, const Plan& plan) {
+  const Control& planned = plan.control;
+  if (plan.kind != Plan::Kind::kResume) BeginMirror(source, target, plan);
+  Control control = Update(target, planned.id, [&](Control& now) {
     if (now.passed() || now.stage == Stage::kDiscarding) return false;
-    ++now.epoch;
+    if (now.is_of_0_6_0()) {
+      now.target_id = target.set().id;
+      now.block = planned.block;
+      now.departure = planned.departure;
+    }
+    now.consents.insert(planned.consents.begin(), planned.consents.end());
+    now.epoch = std::max(now.epoch, planned.epoch) + 1;
     // What the last process had compared is lost with it.
     now.stage = now.finishing() ? Stage::kComparing : Stage::kRunning;
     return true;
   });
-  CheckOwner({.id = id, .epoch = control.epoch}, control);
-  if (control.passed() || !target.set().is_underway) return control;
-  target.SetBlock(control.TargetBlock());
-  const std::vector<catalog::WriteBlock> blocks = target.Blocks();
-  // This process may have stood still for long before it set the block.
-  const std::optional<Control> now = LoadControl(target);
-  if (!now || now->id != id || now->passed()) target.LiftBlock(id);
-  CheckOwner(control, now);
-  for (const catalog::WriteBlock& block : blocks) {
-    if (!block.incoming && control.Moves(block.scope)) target.LiftBlock(block.name);
+  CheckOwner({.id = planned.id, .epoch = control.epoch}, control);
+  if (!control.passed() && !TakeTargetsBlock(target, control)) {
+    CheckOwner(control, LoadControl(target));
+    throw Halt("{}", kLapsed);
   }
   return control;
 }

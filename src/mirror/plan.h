@@ -13,6 +13,7 @@ struct Options {
   Scope scope;
   bool users = true;
   int64_t docs_per_second = 0;  // Of the copy and the comparison. 0 is unlimited.
+  Consents consents;
 };
 
 struct Obstacle {
@@ -35,13 +36,16 @@ struct Plan {
 // It changes nothing that lasts. A mirror that resumes is checked for obstacles only if `thorough`.
 Plan MakePlan(Link& source, Link& target, const Options& options, bool thorough);
 
-// The name of another mirror's block on some of this one's data. MongoDB's cannot be told apart.
-std::optional<std::string> OthersBlock(Link& link, const Control& control);
-inline constexpr std::string_view kNotTheWriter =
-    "another mirror moves or has moved some of this data, so the source does not take its writes";
+// Whether the sets are still as a finished mirror left them: the source refuses writes, and the
+// target has the data and takes them.
+bool StillHolds(Link& source, Link& target, const Control& finished);
+inline constexpr std::string_view kLiftedAfterAgreeing =
+    "the source's write block was lifted before the target was opened: run `mirror abort`, and "
+    "then `mirror run` again";
 
-// Whether the old source still refuses writes, as the mirror that finished left it.
-bool StillBlocks(Link& source, const Control& finished);
+// Gives the target's block the control's epoch. False if the mirror has lapsed, or a later process
+// has the block.
+bool TakeTargetsBlock(Link& target, const Control& control);
 
 // Records the plan, and makes this process the mirror's one writer. Returns its control record.
 Control TakeOver(Link& source, Link& target, const Plan& plan);

@@ -2,7 +2,8 @@
 
 #include "bson/compare.h"
 #include "bson/json.h"
-#include "bson/record.h"
+#include "mirror/holds.h"
+#include "mirror/record_store.h"
 
 namespace underway::mirror {
 
@@ -11,6 +12,10 @@ void Fields(Control& control, auto&& field) {
   field("revision", control.revision);
   field("sourceId", control.source_id);
   field("sourceName", control.source_name);
+  field("targetId", control.target_id);
+  field("block", control.block);
+  field("departure", control.departure);
+  field("consents", control.consents);
   field("scope", control.scope);
   field("leftOut", control.left_out);
   field("returns", control.returns);
@@ -18,8 +23,9 @@ void Fields(Control& control, auto&& field) {
   field("stage", control.stage);
   field("comparisons", control.comparisons);
   field("pauses", control.pauses);
+  field("released", control.released);
   field("longestPause", control.longest_pause_ms);
-  field("blocksSource", control.blocks_source);
+  field("blocksSource", control.nameless_block);
   field("failure", control.failure);
   field("agreedAt", control.agreed_at);
   field("reported", control.reported);
@@ -28,8 +34,6 @@ void Fields(Control& control, auto&& field) {
 
 namespace {
 
-constexpr int32_t kVersion = 2;  // Release 0.6.0 would strip the fields that it does not know.
-constexpr std::string_view kCollection = "underway_mirror";
 constexpr std::string_view kLatest = "latest";  // An earlier control record has its mirror's id.
 
 template <class Record>
@@ -39,42 +43,18 @@ std::string KeyOf(const std::string& id) {
                                                 : "/checkpoint");
 }
 
-template <class Record>
-std::vector<Record> Find(Link& target, bson::View filter, std::string_view level = "majority") {
-  bson::Builder builder = Command("find", kCollection);
-  builder.Add("filter", filter).Open("readConcern").Add("level", level).Close();
-  const bson::Document find = builder.Finish();
-  std::vector<Record> records;
-  target.ForEach("admin", find, [&](bson::View record) {
-    records.push_back(bson::DecodeRecord<Record>(record.bytes(), kVersion, "a mirror's record"));
-  });
-  return records;
-}
-
-// Returns whether it matched or inserted a document.
-bool WriteOne(Link& target, std::string_view verb, bson::View statement) {
-  const bson::Document reply = target.WriteEach(verb, {"admin", std::string(kCollection)},
-                                                {std::string(verb) + "s", statement.bytes()});
-  client::ThrowIfFailed(reply);
-  return client::NumberIn(reply, "n") == 1;
-}
-
-bool Replace(Link& target, bson::View filter, bson::View record, bool upsert) {
-  return WriteOne(target, "update",
-                  Command("q", filter).Add("u", record).Add("upsert", upsert).Finish());
+std::vector<Control> FindControls(Link& target, bson::View filter, std::string_view level) {
+  std::vector<Control> found = FindRecords<Control>(target, filter, level);
+  for (Control& control : found) {
+    if (control.is_of_0_6_0() && (target.set().is_underway || control.returns))
+      control.block = control.id;
+  }
+  return found;
 }
 
 template <class Record>
 void Put(Link& target, std::string_view key, const Record& record) {
-  Replace(target, Command("_id", key).Finish(), bson::EncodeRecord(record, kVersion), true);
-}
-
-void Delete(Link& target, bson::View filter) {
-  WriteOne(target, "delete", Command("q", filter).Add("limit", 1).Finish());
-}
-
-bson::Document PauseTurn(const std::string& id) {
-  return Command("_id", "pause").Add("mirror", id).Finish();
+  ReplaceRecord(target, Command("_id", key).Finish(), Encode(record), true);
 }
 
 }  // namespace
@@ -89,16 +69,14 @@ bool Control::Moves(const Scope& other) const {
   return scope.database == other.database && bson::Compare(scope.where, other.where) == 0;
 }
 
-catalog::WriteBlock Control::SourceBlock() const {
-  return {.name = fmt::format("{}-{}", id, pauses), .scope = SourceScope()};
-}
-
-bool Control::HasSet(const catalog::WriteBlock& block) const {
-  return block.name.empty() || block.name.starts_with(id + "-");
+void Control::TakeDeparture(const WriteBlock& found) {
+  departure = found;
+  block = found.name;
+  epoch = std::max(epoch, found.epoch);
 }
 
 std::optional<Control> LoadControl(Link& target) {
-  std::vector<Control> found = Find<Control>(target, Command("_id", kLatest).Finish());
+  std::vector<Control> found = FindControls(target, Command("_id", kLatest).Finish(), "majority");
   return found.empty() ? std::nullopt : std::optional(std::move(found.front()));
 }
 
@@ -109,22 +87,20 @@ Control RequireControl(Link& target) {
 }
 
 std::vector<Control> LoadFinished(Link& target) {
-  return Find<Control>(target, Command("stage", static_cast<int32_t>(Stage::kFinished)).Finish());
+  return FindRecords<Control>(target,
+                              Command("stage", static_cast<int32_t>(Stage::kFinished)).Finish());
 }
 
-bool Begin(Link& target, const std::optional<Control>& last, const Control& control) try {
+bool Begin(Link& target, const std::optional<Control>& last, const Control& control) {
   if (last) Put(target, last->id, *last);
-  return Replace(target, Command("_id", kLatest).Add("mirror", last ? last->id : "").Finish(),
-                 bson::EncodeRecord(control, kVersion), /*upsert=*/!last);
-} catch (const Error& error) {
-  if (error.code() != Code::kDuplicateKey) throw;
-  return false;
+  return ReplaceRecord(target, Command("_id", kLatest).Add("mirror", last ? last->id : "").Finish(),
+                       Encode(control), /*upsert=*/!last);
 }
 
 Control Update(Link& target, const std::string& id, const std::function<bool(Control&)>& edit) {
   for (std::string_view key = kLatest;;) {
     const bson::Document filter = Command("_id", key).Add("mirror", id).Finish();
-    const std::vector<Control> found = Find<Control>(target, filter, "linearizable");
+    const std::vector<Control> found = FindControls(target, filter, "linearizable");
     if (found.empty()) {
       if (std::exchange(key, id) == id) throw Halt("the mirror has been discarded");
       continue;
@@ -133,31 +109,30 @@ Control Update(Link& target, const std::string& id, const std::function<bool(Con
     if (!edit(control)) return found.front();
     const bson::Document unchanged =
         Command("revision", control.revision++).AddAll(filter).Finish();
-    if (Replace(target, unchanged, bson::EncodeRecord(control, kVersion), false)) return control;
+    if (ReplaceRecord(target, unchanged, Encode(control), false)) return control;
   }
+}
+
+Control Reload(Link& target, const std::string& id) {
+  return Update(target, id, [](Control&) { return false; });
 }
 
 void Forget(Link& target, const std::string& id) {
   for (const std::string& key : {KeyOf<Contents>(id), KeyOf<Checkpoint>(id), KeyOf<Status>(id)}) {
-    Delete(target, Command("_id", key).Finish());
+    DeleteRecord(target, Command("_id", key).Finish());
   }
-  Delete(target, Command("_id", kLatest).Add("mirror", id).Finish());
+  DeleteRecord(target, Command("_id", kLatest).Add("mirror", id).Finish());
 }
 
-bool TakePauseTurn(Link& source, const std::string& id) try {
-  return source.set().is_underway || Replace(source, PauseTurn(id), PauseTurn(id), /*upsert=*/true);
-} catch (const Error& error) {
-  if (error.code() != Code::kDuplicateKey) throw;
-  return false;
-}
-
-void EndPauseTurn(Link& source, const std::string& id) {
-  if (!source.set().is_underway) Delete(source, PauseTurn(id));
+bool HasLapsed(Link& target, const Control& control) {
+  if (control.guarded()) return !FindBlock(target, control.block);
+  return !control.is_of_0_6_0() && control.target_id != target.set().id;
 }
 
 template <class Record>
 Record LoadRecord(Link& target, const std::string& id) {
-  std::vector<Record> found = Find<Record>(target, Command("_id", KeyOf<Record>(id)).Finish());
+  std::vector<Record> found =
+      FindRecords<Record>(target, Command("_id", KeyOf<Record>(id)).Finish());
   return found.empty() ? Record() : std::move(found.front());
 }
 
@@ -176,10 +151,20 @@ template void SaveRecord(Link&, const std::string&, const Status&);
 void Authorize(Link& target, const Control& control) {
   target.UsePass(control.TargetBlock().Pass(),
                  [control](Link& link) { CheckOwner(control, LoadControl(link)); });
-  if (target.set().is_underway || !control.returns) return;
-  target.GuardWrites([](Link& link) {
-    if (link.Blocks().empty()) throw Halt("the target's write block was lifted");
-  });
+  if (target.set().is_underway) return;
+  target.GuardWrites([control](Link& link) { CheckGuard(link, control); });
+}
+
+void CheckGuard(Link& target, const Control& control) {
+  if (!control.guarded()) return;
+  if (target.set().is_underway) {
+    const std::optional<WriteBlock> block = FindBlock(target, control.block);
+    if (block && block->epoch == control.epoch) return;
+  } else if (holds::Stands(target, control.TargetBlock())) {
+    return;
+  }
+  CheckOwner(control, LoadControl(target));
+  throw Halt("{}", kLapsed);
 }
 
 void TakeSession(Link& target, const Control& control, size_t session) {
@@ -192,8 +177,8 @@ void TakeSession(Link& target, const Control& control, size_t session) {
 }
 
 void Fence(Link& target) {
-  Replace(target, Command("_id", "fence").Finish(), Command("nonce", Hex(RandomBytes(8))).Finish(),
-          true);
+  ReplaceRecord(target, Command("_id", "fence").Finish(),
+                Command("nonce", Hex(RandomBytes(8))).Finish(), true);
 }
 
 void CheckOwner(const Control& own, const std::optional<Control>& now) {
@@ -203,10 +188,10 @@ void CheckOwner(const Control& own, const std::optional<Control>& now) {
   if (now->epoch != own.epoch) throw Halt("another process has taken this mirror over");
 }
 
-bool IsOwnCollection(std::string_view name) { return name.starts_with(kCollection); }
+bool IsOwnCollection(std::string_view name) { return name.starts_with(kRecordCollection); }
 
 std::string OwnCollection(std::string_view purpose) {
-  return fmt::format("{}_{}", kCollection, purpose);
+  return fmt::format("{}_{}", kRecordCollection, purpose);
 }
 
 }  // namespace underway::mirror

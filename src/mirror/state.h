@@ -1,8 +1,8 @@
 // What a mirror keeps in its target, in the collection admin.underway_mirror.
 //
-// Invariant: the control record changes only by compare-and-set, and alone decides which set may
-// take writes. The source is blocked only after the record says kStopping, and released only after
-// it has gone back. The target is opened only after it says kAgreed, from which it never goes back.
+// Invariant: the control record changes only by compare-and-set. The source is blocked only after
+// it says kStopping, and that block is sealed before it says kAgreed. A sealed block is lifted only
+// after the record has gone back. The target is opened only after kAgreed, and then never closes.
 #pragma once
 
 #include <functional>
@@ -11,7 +11,7 @@
 #include <string>
 #include <vector>
 
-#include "mirror/link.h"
+#include "mirror/blocks.h"
 #include "mirror/records.h"
 
 namespace underway::mirror {
@@ -28,21 +28,34 @@ enum class Stage {
   kDiscarding,
 };
 
+using Consents = std::set<std::string>;  // The values of --accept. See writers.h.
+
 struct Control {
   bool finishing() const { return stage >= Stage::kComparing && stage <= Stage::kStopping; }
   bool passed() const { return stage == Stage::kAgreed || stage == Stage::kFinished; }
   std::string Describe() const;
   bool Moves(const Scope& other) const;
   Scope SourceScope() const { return {scope.database, left_out, scope.where}; }
-  catalog::WriteBlock TargetBlock() const { return {id, epoch, scope, /*incoming=*/true}; }
-  catalog::WriteBlock SourceBlock() const;
-  // Whether it is the source's block of this or an earlier pause.
-  bool HasSet(const catalog::WriteBlock& block) const;
+  // Whether a block keeps applications from the copy. MongoDB has one only if data has left it.
+  bool guarded() const { return !block.empty(); }
+  WriteBlock TargetBlock() const { return {block, epoch, scope, /*incoming=*/true}; }
+  // Makes that block of the target this mirror's own.
+  void TakeDeparture(const WriteBlock& found);
+  // Of the source's block in the latest pause.
+  std::string PauseName() const { return fmt::format("{}-{}", id, pauses); }
+  bool HasNamed(std::string_view pause) const { return pause.starts_with(id + "-"); }
+  WriteBlock SourceBlock(int64_t state) const { return {PauseName(), state, SourceScope()}; }
+  bool may_block_source() const { return released < pauses; }
+  bool is_of_0_6_0() const { return target_id.empty(); }
 
   std::string id;
   int64_t revision = 0;
   std::string source_id;
   std::string source_name;
+  std::string target_id;                // A dump or a backup may carry the record to another set.
+  std::string block;                    // The name of the target's.
+  std::optional<WriteBlock> departure;  // What that block was before, and is again after a discard.
+  Consents consents;
   Scope scope;                       // It leaves out what the target had before.
   decltype(Scope::except) left_out;  // Those of its exceptions that are the source's own.
   bool returns = false;              // It is the way back of another mirror.
@@ -50,12 +63,13 @@ struct Control {
   Stage stage = Stage::kRunning;
   int64_t comparisons = 0;  // How often the stage has become kComparing,
   int64_t pauses = 0;       // and kStopping.
+  int64_t released = 0;     // The last pause whose block is known to have been lifted.
   int64_t longest_pause_ms = 0;
-  bool blocks_source = false;  // This mirror may have blocked it.
-  std::string failure;         // Of the last finish.
-  uint64_t agreed_at = 0;      // The target's cluster time.
-  bool reported = false;       // `finish` has said that it passed.
-  bool removed = false;        // The source's copy may be gone.
+  bool nameless_block = false;  // Release 0.6.0 may have blocked the source, with no hold.
+  std::string failure;          // Of the last finish.
+  uint64_t agreed_at = 0;       // The target's cluster time.
+  bool reported = false;        // `finish` has said that it passed.
+  bool removed = false;         // The source's copy may be gone.
 };
 
 // Of the target's latest mirror.
@@ -68,12 +82,15 @@ bool Begin(Link& target, const std::optional<Control>& last, const Control& cont
 // Stores what `edit` makes of the record of mirror `id`, unless it returns false. It may be called
 // several times. Returns the record as it then is.
 Control Update(Link& target, const std::string& id, const std::function<bool(Control&)>& edit);
+Control Reload(Link& target, const std::string& id);
 void Forget(Link& target, const std::string& id);
 
-// MongoDB has one block, which a failed finish lifts. So its mirrors take turns to pause, by a
-// record in the source. False if another mirror has the turn. With Underway, neither does anything.
-bool TakePauseTurn(Link& source, const std::string& id);
-void EndPauseTurn(Link& source, const std::string& id);
+// Whether the copy of an unfinished mirror may be live data by now, or another set's: its block was
+// lifted by hand, or a dump has carried the record here.
+bool HasLapsed(Link& target, const Control& control);
+inline constexpr std::string_view kLapsed =
+    "the target no longer has this mirror's write block, so its copy may be live data. The mirror "
+    "cannot go on, and `mirror abort --forget` ends it and deletes nothing";
 
 // For Contents, Checkpoint and Status. One that was never saved has its defaults.
 template <class Record>
@@ -90,6 +107,8 @@ void Authorize(Link& target, const Control& control);
 void TakeSession(Link& target, const Control& control, size_t session);
 // After it, no earlier write of the link's session takes effect.
 void Fence(Link& target);
+// Throws Halt unless the target's block, if it has one, still has the control's epoch.
+void CheckGuard(Link& target, const Control& control);
 // Throws Halt unless `now` still lets the process that took `own` write.
 void CheckOwner(const Control& own, const std::optional<Control>& now);
 

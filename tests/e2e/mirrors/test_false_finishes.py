@@ -1,6 +1,5 @@
 """A finish must not pass with writes missing, or leave applications writing to both sets."""
 
-import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -9,6 +8,7 @@ from locked_set import key_flags
 from mirror_tools import BLOCKED, assert_equal, watched_mirror
 from mongodb import MongoSet
 from refusals import refused
+from write_blocks import fails
 
 
 def force(survivor):
@@ -56,11 +56,16 @@ def test_a_force_that_undoes_compared_writes_fails_the_finish(make_set, make_mir
 
 
 @pytest.mark.parametrize("ending", ["passes", "fails", "is aborted"])
-def test_the_mirrors_of_one_mongodb_pause_in_turn(make_set, make_mirror, ending):
+def test_a_pause_on_mongodb_leaves_the_block_of_one_that_passed_meanwhile(
+    make_set, make_mirror, ending
+):
     old, one = make_set(1, kind=MongoSet), make_set(1, name="one")
     for name in ("first", "second"):
         old.client[name].c.insert_one({})
-    second = make_mirror(old, make_set(1, name="two"), "--db", "second").start().following()
+    consent = ("--accept", "blocking-others")
+    second = (
+        make_mirror(old, make_set(1, name="two"), "--db", "second", *consent).start().following()
+    )
     overlapping = []
 
     def before(command):
@@ -73,14 +78,12 @@ def test_the_mirrors_of_one_mongodb_pause_in_turn(make_set, make_mirror, ending)
             if ending == "is aborted":
                 make_mirror(old, one).command("abort")
 
-    with watched_mirror(make_mirror, old, one, before, "--db", "first") as first:
+    with watched_mirror(make_mirror, old, one, before, "--db", "first", *consent) as first:
         assert first.try_finish().returncode == (ending != "passes")
-    assert "another mirror of the source is in its pause" in overlapping[0].stderr
-    with refused(BLOCKED) if ending == "passes" else contextlib.nullcontext():
-        old.client.first.c.insert_one({})
-    second.finish()
-    with refused(BLOCKED):
-        old.client.second.c.insert_one({})
+    assert overlapping[0].returncode == 0, overlapping[0].stderr
+    for name in ("first", "second"):
+        with refused(BLOCKED):
+            old.client[name].c.insert_one({})
 
 
 def test_check_names_every_user_whom_mongodb_does_not_block(make_set, make_mirror, tmp_path):
@@ -95,5 +98,7 @@ def test_check_names_every_user_whom_mongodb_does_not_block(make_set, make_mirro
     for role in ("granted", "inherited", "readWriteAnyDatabase", "root", "__system"):
         admin.command("createUser", role.strip("_"), pwd="secret", roles=[role])
     uris = (source.uri.replace("://", "://ops:secret@"), target.uri)
-    output = make_mirror(source, target, uris=uris).command("check", "--no-users").stdout
-    assert ": admin.granted, admin.inherited, admin.root, admin.system." in output
+    mirror = make_mirror(source, target, uris=uris)
+    mirror.command("check", "--no-users", "--accept", "unblocked-users")
+    output = fails(mirror, "check", "--no-users")
+    assert ": admin.granted, admin.inherited, admin.root, admin.system\n" in output

@@ -272,7 +272,7 @@ def test_drops_renames_and_index_changes_are_followed(source, target, make_mirro
         )()
         time.sleep(0.03)
 
-    mirror = make_mirror(source, target, "--db", "shop")
+    mirror = make_mirror(source, target, "--db", "shop", "--accept", "blocking-others")
     with traffic(write, redefine, tolerated=[26, 27, 85, 86, 175]):
         mirror.start("--docs-per-second", 5000).wait_until(lambda: mirror.status().get("running"))
         time.sleep(2)
@@ -407,8 +407,8 @@ def test_a_mirror_whose_history_is_gone_says_so_and_recovers(make_set, target, m
         return source.client.local["oplog.rs"].find_one()["ts"] > last
 
     wait_until(is_gone)
-    mirror.start().finish()
-    assert "no longer has the history" in mirror.log()
+    mirror.flags += ["--accept", "blocking-others"]
+    mirror.start().wait_until(lambda: "no longer has the history" in mirror.log()).finish()
     assert_equal(mirror)
 
 

@@ -6,6 +6,7 @@ import uuid
 import pytest
 from bson import Binary, Int64, MaxKey, MinKey
 from harness import wait_until
+from locked_set import make_locked_set
 from refusals import refused
 
 BLOCKED = 371
@@ -71,6 +72,34 @@ def test_only_the_latest_pass_of_a_standing_block_lets_a_write_through(db):
     with refused(BLOCKED):
         db.c.drop(comment=new)
     assert db.c.distinct("_id") == [1, 3]
+
+
+def test_a_block_changes_only_if_it_has_the_expected_epoch(db):
+    admin, definition = db.client.admin, {"name": db.name, "epoch": 2, "scope": {"db": db.name}}
+    with refused(BLOCKED):
+        admin.command("setWriteBlock", definition, ifEpoch=1)
+    db.c.insert_one({})
+    admin.command("setWriteBlock", definition, ifEpoch=-1)
+    with refused(BLOCKED):
+        admin.command("liftWriteBlock", db.name, ifEpoch=1)
+    with refused(BLOCKED):
+        db.c.insert_one({})
+    admin.command("liftWriteBlock", db.name, ifEpoch=2)
+    db.c.insert_one({})
+
+
+def test_only_an_administrator_of_the_set_may_use_a_pass(make_set, tmp_path):
+    members = make_locked_set(make_set, tmp_path, 1)
+    db = members.client.shop
+    db.command("createUser", "app", pwd="secret", roles=["admin"])
+    comment = block(db)
+    db.c.insert_one({}, comment=comment)
+    with members.new_client(username="app", password="secret", authSource="shop") as app:
+        with refused(13):
+            app.shop.c.insert_one({}, comment=comment)
+        with refused(13):
+            app.shop.c.drop(comment=comment)
+    assert db.c.count_documents({}) == 1
 
 
 def test_a_block_of_one_firm_refuses_only_that_firms_writes(db):

@@ -1,0 +1,245 @@
+#include "mirror/abort.h"
+
+#include <algorithm>
+
+#include "bson/fields.h"
+#include "bson/json.h"
+#include "collation/spec.h"
+#include "mirror/cutover.h"
+#include "mirror/departure.h"
+#include "mirror/schema.h"
+#include "mirror/users.h"
+
+namespace underway::mirror {
+namespace {
+
+// By `_id`, since one statement may be too large to be atomic.
+int64_t DeleteMatches(Link& link, const Namespace& ns, bson::View where) {
+  const bson::Document batch_size = Command("batchSize", 1000).Finish();
+  bson::Builder find = Command("find", ns.collection);
+  find.Add("filter", where).Open("projection").Add("_id", 1).Close().AddAll(batch_size);
+  const bson::Document command = find.Add("collation", collation::SpecOf(nullptr)).Finish();
+  int64_t deleted = 0;
+  link.Retry([&] {
+    client::Cursor cursor(link, ns.database, command);
+    do {
+      std::string statements;
+      for (const bson::Element& row : cursor.batch()) {
+        bson::Builder statement(std::move(statements));
+        statement.Open("q").AddAll(ToDocument(row)).AddAll(where).Close();
+        statements =
+            statement.Add("limit", 1).Add("collation", collation::SpecOf(nullptr)).FinishBytes();
+      }
+      if (statements.empty()) continue;
+      const bson::Document reply = link.WriteEach("delete", ns, {"deletes", statements});
+      client::ThrowIfFailed(reply);
+      deleted += ToInteger(bson::Field(reply, "n"));
+    } while (cursor.Advance(batch_size));
+  });
+  return deleted;
+}
+
+// From the collections that had these UUIDs.
+int64_t DeleteFirm(Link& link, const Scope& scope, const std::vector<std::string>& uuids) {
+  const Listing listing = List(link, scope);
+  std::set<std::string> current;
+  for (const std::string& uuid : uuids) current.insert(CurrentUuid(link.set(), listing, uuid));
+  int64_t deleted = 0;
+  for (const auto& [name, listed] : listing) {
+    if (current.contains(listed.uuid))
+      deleted += DeleteMatches(link, Namespace::Parse(name), scope.where);
+  }
+  return deleted;
+}
+
+std::vector<std::string> Uuids(const Contents& contents, std::string Pair::* side) {
+  std::vector<std::string> uuids;
+  std::ranges::transform(contents.pairs, std::back_inserter(uuids), side);
+  return uuids;
+}
+
+void DeleteCopy(Link& target, const Control& control, const Contents& contents) {
+  if (!control.scope.where.empty()) {
+    DeleteFirm(target, control.scope, Uuids(contents, &Pair::target_uuid));
+    return;
+  }
+  const Listing listing = List(target, control.scope);
+  std::set<std::string> copies;
+  for (const Pair& pair : contents.pairs)
+    copies.insert(CurrentUuid(target.set(), listing, pair.target_uuid));
+  for (const auto& [name, listed] : listing) {
+    if (copies.contains(listed.uuid) || listed.is_view) target.Drop(Namespace::Parse(name));
+  }
+  DropUsers(target, contents.users);
+}
+
+// No `run` can resume it after this.
+Control BeginDiscard(Link& target, const Control& aborted) {
+  Control control = Update(target, aborted.id, [&](Control& now) {
+    now.block = aborted.block;
+    now.departure = aborted.departure;
+    now.epoch = std::max(now.epoch, aborted.epoch) + 1;
+    return std::exchange(now.stage, Stage::kDiscarding) >= Stage::kAborted;
+  });
+  if (control.stage != Stage::kDiscarding) throw Halt("`mirror run` has just resumed the mirror");
+  return control;
+}
+
+// The data has not come back, so the target must go on refusing it.
+void HandBack(Link& target, const Control& control, WriteBlock departure) {
+  departure.epoch = control.epoch + kSealed;
+  departure.incoming = false;
+  const bool is_own = departure.name == control.block;
+  SetBlock(target, departure, is_own ? control.epoch : kNoBlock);
+  if (!is_own) LiftBlock(target, control.TargetBlock());
+}
+
+// Forgets an aborted mirror, and says what became of the copy.
+std::string_view Discard(Link& target, const Control& aborted, bool deletes) {
+  const std::string& id = aborted.id;
+  Control control = BeginDiscard(target, aborted);
+  if (control.returns && !control.departure) control.departure = control.TargetBlock();
+  if (!TakeTargetsBlock(target, control)) {
+    ResumeExpiry(target, id);
+    Forget(target, id);
+    return "The mirror is forgotten. Nothing was deleted, since the target no longer had its write "
+           "block.";
+  }
+  Link owner(target.set());
+  Authorize(owner, control);
+  for (size_t session = 0; session < kSessions; ++session) TakeSession(owner, control, session);
+  const auto contents = LoadRecord<Contents>(target, id);
+  if (deletes && !control.returns) {
+    DeleteCopy(owner, control, contents);
+  } else {
+    ResumeExpiry(owner, id);
+    // For `remove`, or the next way back.
+    if (control.departure) SaveRecord(owner, control.departure->name, contents);
+  }
+  if (control.departure) {
+    HandBack(target, control, *control.departure);
+  } else if (control.guarded()) {
+    LiftBlock(target, control.TargetBlock());
+  }
+  Forget(target, id);
+  if (deletes && !control.returns) return "The target's copy is deleted.";
+  return control.departure ? "The target keeps its old copy, and still refuses writes to it."
+                           : "The target keeps its copy, and takes writes to it.";
+}
+
+// The copy may be the only one, or the live one.
+void RequireSpareCopy(const Control& control, bool has_source) {
+  if (has_source && control.guarded()) return;
+  throw Halt(
+      "nothing was deleted, since the target's copy of {} may be live data: {}. `mirror abort "
+      "--forget` keeps it, and --accept-data-loss deletes it",
+      control.Describe(),
+      has_source ? "MongoDB has not kept applications away from it"
+                 : "--from is not that set, or does not answer");
+}
+
+// A mirror that has agreed can be given up only if its source takes writes again and its target was
+// never opened. The block's next epoch fails any process that is about to open it.
+Control RecordAbort(std::optional<Link>& source, Link& target, const Control& latest) {
+  bool undone = false;
+  if (latest.stage == Stage::kAgreed && source && source->set().id == latest.source_id &&
+      !FindDeparture(*source, target, latest)) {
+    Control next = latest;
+    ++next.epoch;
+    undone = TakeTargetsBlock(target, next);
+  }
+  Control control = Update(target, latest.id, [&](Control& now) {
+    if (undone) ++now.epoch;
+    return std::exchange(now.stage, Stage::kAborted) < (undone ? Stage::kFinished : Stage::kAgreed);
+  });
+  if (!control.passed()) return control;
+  OpenTarget(target, control.id);
+  throw Halt(
+      "the mirror has finished, so the target takes the writes. To go back, run a mirror the other "
+      "way");
+}
+
+}  // namespace
+
+std::string Abort(const std::function<Set()>& connect_source, Link& target,
+                  const AbortOptions& options) {
+  RequireConditionalBlocks(target);
+  const Control latest = RequireControl(target);
+  std::optional<Link> source;
+  std::string trouble;
+  const auto has_source = [&] {
+    try {
+      if (!source && trouble.empty()) source.emplace(connect_source());
+    } catch (const Error& error) {
+      trouble = error.what();
+    }
+    return source && source->set().id == latest.source_id;
+  };
+  const bool needs_spare = options.discard && !options.accept_data_loss && !latest.returns;
+  if (needs_spare && !latest.passed() && !HasLapsed(target, latest))
+    RequireSpareCopy(latest, has_source());
+  if (latest.stage == Stage::kAgreed) has_source();
+  Control control = RecordAbort(source, target, latest);
+
+  // A restored source has the blocks too. One that is gone for good must not hold the target up.
+  const bool reached = (control.pauses > 0 || control.target_id != target.set().id) && has_source();
+  const bool insists = options.forget || options.accept_data_loss;
+  std::string outcome = "The source goes on.";
+  if (source && !ReleaseSource(*source, target, control.id)) {
+    outcome =
+        "The source still refuses writes, since this mirror may have finished after the target's "
+        "record of it was copied. If no other set takes them, lift the source's block by hand.";
+    if (!insists) throw Halt("the mirror is aborted. {}", outcome);
+  } else if (!reached && control.may_block_source()) {
+    outcome = "Its source was not reached, and may still refuse writes.";
+    if (!insists) {
+      throw Halt("the mirror is aborted. {} Repeat this once it answers: {}", outcome,
+                 source ? "--from is another set" : trouble);
+    }
+  }
+  if (!options.discard && !options.forget) {
+    return "Aborted. " + outcome +
+           " The target keeps its copy, for `mirror run` to resume or --discard to give up.";
+  }
+  if (control.is_of_0_6_0() && has_source()) RecallDeparture(*source, target, control);
+  return fmt::format("Aborted. {} {}", outcome, Discard(target, control, options.discard));
+}
+
+void ForgetLapsed(Link& target, const std::string& id) {
+  BeginDiscard(target, Update(target, id, [](Control& now) {
+                 return std::exchange(now.stage, Stage::kAborted) < Stage::kAgreed;
+               }));
+  ResumeExpiry(target, id);
+  Forget(target, id);
+}
+
+// A mirror that brings the firm back takes the block over, and so voids the pass of these deletes.
+int64_t RemoveFirm(Link& source, Link& target, const Scope& scope) {
+  std::optional<int64_t> deleted;
+  for (const Control& control : LoadFinished(target)) {
+    const Scope asked{
+        scope.database.empty() ? control.scope.database : scope.database, {}, scope.where};
+    const auto block = control.Moves(asked) ? FindDeparture(source, target, control) : std::nullopt;
+    if (!block) continue;
+    if (block->incoming) {
+      throw Halt(
+          "a mirror is bringing {} back. To give that up, run `mirror abort --discard` with its "
+          "--from and --to",
+          bson::ToJson(scope.where));
+    }
+    Update(target, control.id, [](Control& now) { return !std::exchange(now.removed, true); });
+    source.UsePass(block->Pass());
+    auto uuids = Uuids(LoadRecord<Contents>(target, control.id), &Pair::source_uuid);
+    // A way back that was given up may have made more.
+    std::ranges::move(Uuids(LoadRecord<Contents>(source, block->name), &Pair::target_uuid),
+                      std::back_inserter(uuids));
+    deleted = deleted.value_or(0) + DeleteFirm(source, control.scope, uuids);
+  }
+  if (!deleted) {
+    throw Halt("no mirror of {} from --from to --to has finished, or it has come back since",
+               bson::ToJson(scope.where));
+  }
+  return *deleted;
+}
+
+}  // namespace underway::mirror
