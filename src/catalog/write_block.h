@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -39,6 +40,8 @@ struct WriteBlock {
   // The documents are arriving, so even with `where` their collections cannot be dropped or
   // renamed.
   bool incoming = false;
+  // The leader lifts it after this long. Members of release 0.6.0 ignore the field.
+  std::optional<int64_t> limit_ms;
 };
 
 void Fields(WriteBlock& block, auto&& field) {
@@ -46,6 +49,7 @@ void Fields(WriteBlock& block, auto&& field) {
   field("epoch", block.epoch);
   field("scope", block.scope);
   field("incoming", block.incoming);
+  field("limitMS", block.limit_ms);
 }
 
 // A command carries a pass as this field of its comment.

@@ -104,7 +104,7 @@ void SetWriteBlock(Call& call) {
   const bson::Element definition = call.request().body.front();
   CheckDefinition(call, definition);
   const Arguments known(definition.name, ToDocument(definition),
-                        {"name", "epoch", "scope", "incoming"});
+                        {"name", "epoch", "scope", "incoming", "limitMS"});
   const Arguments scope("scope", known.Document("scope"), {"db", "except", "where"});
   catalog::CheckWhere(scope.Document("where"));
   const std::string name(ToString(known["name"]));

@@ -46,7 +46,8 @@ Pause::Refusal Pause::Prepare(const Control& control) {
 // Whoever ends a pause changes the record first, and then lifts what blocks there are. So either
 // the record shows that here, or the reservation is lifted and the block fails, however late it is.
 Pause::Refusal Pause::Block(const Control& control) {
-  const WriteBlock block = control.SourceBlock(kPausing);
+  WriteBlock block = control.SourceBlock(kPausing);
+  block.limit_ms = control.longest_pause_ms;
   if (number_ == 0) {
     SetBlock(source_, Reservation(block.name), kNoBlock);
     number_ = control.pauses;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <mutex>
 #include <ranges>
 
 #include "base/operation.h"
@@ -40,32 +41,46 @@ bool Refuses(const catalog::WriteBlock& block, const Kind& change) {
 }  // namespace
 
 Blocks::Blocks(const catalog::Catalog& catalog, std::string_view ns) {
+  Definitions definitions;
   for (const auto& [name, block] : catalog.write_blocks) {
-    if (block.scope.Covers(ns)) blocks_.push_back({block, block.Pass()});
+    if (block.scope.Covers(ns)) definitions.push_back(&block);
   }
-  if (blocks_.empty()) return;
+  if (definitions.empty()) return;
+  static std::mutex mutex;
+  static auto& in_use = *new std::map<Definitions, std::weak_ptr<const Parsed>>;
+  const std::lock_guard lock(mutex);
+  parsed_ = in_use[definitions].lock();
+  if (parsed_) return;
+  in_use[definitions] = parsed_ = std::make_shared<Parsed>(catalog, definitions);
+  std::erase_if(in_use, [](const auto& entry) { return entry.second.expired(); });
+}
+
+Blocks::Parsed::Parsed(const catalog::Catalog& catalog, const Definitions& definitions)
+    : all(catalog.write_blocks) {
+  for (const catalog::WriteBlock* block : definitions) blocks.push_back({block, block->Pass()});
   Operation unlimited;  // The filters outlive the request that happens to need them first.
   const Operation::Scope scope(unlimited);
   std::map<std::string_view, bson::Builder> values;
-  for (Block& block : blocks_) {
-    const bson::View where = block.definition.scope.where;
+  for (Block& block : blocks) {
+    const bson::View where = block.definition->scope.where;
     block.where = filter::Filter::Parse(where);
-    cover_all_ |= where.empty();
+    cover_all |= where.empty();
     for (const auto& [path, value] : where) values[path].Push(value);
   }
-  if (cover_all_) return;
-  bson::Builder any;
-  any.OpenArray("$or");
+  if (cover_all) return;
+  bson::Builder spec;
+  spec.OpenArray("$or");
   for (auto& [path, list] : values) {
-    any.PushOpen().Open(path).Add("$in", list.Finish().view().AsArray()).Close().Close();
+    spec.PushOpen().Open(path).Add("$in", list.Finish().view().AsArray()).Close().Close();
   }
-  any_spec_ = any.Close().Finish();
-  any_ = filter::Filter::Parse(any_spec_);
+  any_spec = spec.Close().Finish();
+  any = filter::Filter::Parse(any_spec);
 }
 
 void Blocks::JudgeStatement(const filter::Filter& filter, std::string_view pass) const {
-  if (!pass.empty() && std::ranges::count(blocks_, pass, &Block::pass) == 0) FailVoidPass();
-  for (const Block& block : blocks_) {
+  if (!parsed_ || (!pass.empty() && std::ranges::count(parsed_->blocks, pass, &Block::pass) == 0))
+    FailVoidPass();
+  for (const Block& block : parsed_->blocks) {
     const bson::View where = block.where.spec();
     const auto names_it = [equality = where.front()](const filter::Node& node) {
       return node.op == filter::Op::kEq && node.path == equality.name &&
@@ -73,14 +88,14 @@ void Blocks::JudgeStatement(const filter::Filter& filter, std::string_view pass)
     };
     if ((where.empty() || std::ranges::any_of(filter.root().conjuncts(), names_it)) &&
         block.pass != pass) {
-      FailBlocked(block.definition);
+      FailBlocked(*block.definition);
     }
   }
 }
 
 void Blocks::JudgeDocument(bson::View document, std::string_view pass) const {
-  for (const Block& block : blocks_) {
-    if (block.pass != pass && block.where.Matches(document)) FailBlocked(block.definition);
+  for (const Block& block : parsed_->blocks) {
+    if (block.pass != pass && block.where.Matches(document)) FailBlocked(*block.definition);
   }
 }
 

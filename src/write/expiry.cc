@@ -9,6 +9,7 @@
 #include "collation/spec.h"
 #include "index/spec.h"
 #include "runtime/task.h"
+#include "write/block_limits.h"
 #include "write/blocks.h"
 #include "write/restore_hold.h"
 
@@ -60,6 +61,7 @@ class Expiry {
   // One batch for each index, so that a long backlog in one delays no other. Those without a
   // backlog are looked at once in each interval.
   void Round(const std::stop_token& stop) {
+    block_limits_.Enforce(store_.Current()->catalog(), writer_);
     const catalog::Catalog::Collections expiring = store_.Current()->catalog().expiring;
     const std::map<catalog::IndexId, std::string> backlog = std::exchange(resume_at_, {});
     const bool all = backlog.empty() || Clock::now() >= next_pass_;
@@ -154,6 +156,7 @@ class Expiry {
   Writer& writer_;
   std::map<catalog::IndexId, std::string> resume_at_;  // Of the indexes with a backlog.
   Deadline next_pass_;
+  BlockLimits block_limits_;
 };
 
 }  // namespace

@@ -58,7 +58,6 @@ def test_a_block_that_is_set_again_by_hand_is_no_mirrors(old, new, make_mirror, 
 
 
 def test_a_rehearsal_with_a_way_back_leaves_nothing_behind(old, new, make_mirror):
-    old.client.shop.c.create_index("at", expireAfterSeconds=3600)
     before, collections = contents(old.client.shop), list(old.client.shop.list_collections())
     rehearsal = move(make_mirror, old, new)
     tried = make_mirror(new, old).start().following()

@@ -2,12 +2,13 @@
 
 import contextlib
 import signal
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from bson import decode_iter
-from harness import TIMEOUT, wait_until
+from harness import BINARY, TIMEOUT, wait_until
 from mirror_tools import BODY_OFFSET, assert_equal, watched_mirror
 from mongodb import MongoSet
 from relay import relay
@@ -276,6 +277,24 @@ def test_the_pause_ends_at_its_limit_without_the_target(mongodb, new, make_mirro
         finish.result()
         mirror.following().stop()
     assert writers(mongodb, new) == [mongodb]
+
+
+def test_the_pause_ends_at_its_limit_if_run_and_finish_both_die(old, new, make_mirror):
+    def answer(request, forward):
+        if epoch_of(command_in(request)) not in (0, PAUSING):
+            return forward(request)
+        finish.kill()
+        mirror.kill()
+        return replies.append(command_in(forward(request)))
+
+    replies = []
+    with relayed(old, answer) as uri:
+        mirror = make_mirror(old, new, uris=(uri, new.uri)).start().following()
+        command = [BINARY, "mirror", "finish", *mirror.ends, "--max-pause-seconds", "5"]
+        with subprocess.Popen(command) as finish:
+            wait_until(lambda: replies, "the block")
+    assert replies[0]["ok"]
+    wait_until(lambda: writers(old, new) == [old], "the end of the pause")
 
 
 def test_a_mirror_that_agreed_is_undone_if_its_source_was_opened_first(old, new, make_mirror):
