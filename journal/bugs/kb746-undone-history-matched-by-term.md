@@ -20,5 +20,15 @@ of one force gets no vote from a log of another. Unit tests showed both gaps in 
 **Later.** Three narrow forms were left, and each now has a test in `history_test.cc`. A force draws a random id, so two in one second differ. A forced set's entries
 from before set version 7 are compared by their configuration. A verified voter names its last committed entry, and a candidate that lacks it does not count the vote.
 
-**Not covered.** If every member goes back to an old disk with no force, and a disk of the undone history returns while no member is verified, the two histories
-have equal claims, and the later term wins. The others save their data before they copy it. `tests/known` shows this. A log that was trimmed past the voters' last commit cannot be checked either.
+**After 0.6.0.** If every member went back to an old disk with no force, and a disk of the undone history returned while no member was verified, the later
+term won. Now an unverified voter names a committed entry too, if that has a history id. The set waits, and the returning member's note names the others.
+
+By reading, naming the store's position would not have been enough: after a kill, that is the last flush, which can precede the fork. So the log's state record
+now keeps one committed entry of the last term. A term's first write follows its first commit, so the record reaches each disk no later than that write, and it
+costs no sync of its own. An unverified candidate whose log begins after a verified majority's commits leaves the election to them.
+
+The tests are `TwoHistoriesWaitForAnOperatorAfterEveryMemberReboots`, `ALogThatCannotBeComparedLeavesTheLeadToAVerifiedMajority` and
+`test_a_disk_of_an_undone_history_brings_nothing_back`, which now requires the wait and then the kept write.
+
+**Not covered.** If no majority is verified and the returning log was trimmed past the voters' commits, nothing is left to compare. That looks exactly like one
+current disk beside two old ones, where the newer disk must win.

@@ -152,12 +152,15 @@ void StepDown(Call& call) {
   if (replica.WritableTerm() == 0) throw NotPrimaryError();
   std::optional<MemberId> target;
   if (call.arguments().Has("target")) target = ToString(call.arguments()["target"]);
+  std::chrono::seconds waiver{0};
   if (const bson::Element seconds = call.request().body.front(); seconds.value.IsNumber()) {
-    replica.WaivePriority(
-        std::chrono::seconds(std::clamp<int64_t>(ToInteger(seconds), 0, kMostSeconds)));
+    waiver = std::chrono::seconds(std::clamp<int64_t>(ToInteger(seconds), 0, kMostSeconds));
   }
-  replica.StepDown(target,
-                   call.AwaitSuccess([](Call& call) { call.service().topology().Refresh(); }),
+  const auto stepped_down = [waiver](Call& call) {
+    call.member().replica().WaivePriority(waiver);
+    call.service().topology().Refresh();
+  };
+  replica.StepDown(target, call.AwaitSuccess(stepped_down),
                    call.arguments().Flag("force") ? replica::StepDownMode::kForced
                                                   : replica::StepDownMode::kIfReplaced);
 }

@@ -49,10 +49,14 @@ std::optional<uint64_t> SaltOf(std::string_view bytes) {
   return Load<uint64_t>(bytes.data());
 }
 
+size_t ClaimedFrameSize(std::string_view bytes) {
+  return kFrameHeaderBytes + Load<uint32_t>(bytes.data() + kLengthAt);
+}
+
 std::optional<Frame> ParseFrame(std::string_view bytes, uint64_t salt) {
   if (SaltOf(bytes) != salt) return std::nullopt;
   const char* at = bytes.data();
-  const size_t size = kFrameHeaderBytes + Load<uint32_t>(at + kLengthAt);
+  const size_t size = ClaimedFrameSize(bytes);
   if (size > bytes.size()) return std::nullopt;
   bytes = bytes.substr(0, size);
   if (Checksum(bytes.substr(kVersionAt), salt) != Load<uint64_t>(at + kChecksumAt)) {

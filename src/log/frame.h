@@ -45,6 +45,9 @@ Frame ViewFrame(const char* at);
 // The salt of the frame that `bytes` begin with, if they are long enough to hold one.
 std::optional<uint64_t> SaltOf(std::string_view bytes);
 
+// The size of the frame whose header `bytes` begin with, by that unchecked header.
+size_t ClaimedFrameSize(std::string_view bytes);
+
 // The intact frame that `bytes` begin with. Throws Code::kUnsupportedFormat for a newer one.
 std::optional<Frame> ParseFrame(std::string_view bytes, uint64_t salt);
 

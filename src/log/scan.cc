@@ -11,7 +11,6 @@ namespace {
 
 constexpr uint64_t kEverything = std::numeric_limits<uint64_t>::max();
 constexpr size_t kUsualOpeningBytes = 8 << 10;
-constexpr size_t kOpeningLimitBytes = 256 << 10;
 constexpr int kReadTries = 3;
 
 bool Reads(const File& file, uint64_t offset) try {
@@ -28,13 +27,15 @@ struct Head {
 };
 
 std::optional<Opening> ReadOpening(Segment& segment) {
-  for (const size_t size : {kUsualOpeningBytes, kOpeningLimitBytes}) {
-    const std::string bytes = ReadOrNothing(*segment.file, 0, size);
-    segment.salt = SaltOf(bytes).value_or(0);
-    const std::optional<Frame> frame = ParseFrame(bytes, segment.salt);
-    if (frame && frame->type == FrameType::kOpening) return DecodeOpening(frame->body);
+  std::string bytes = ReadOrNothing(*segment.file, 0, kUsualOpeningBytes);
+  if (bytes.size() >= kFrameHeaderBytes) {
+    const size_t size = ClaimedFrameSize(bytes);
+    if (size > bytes.size()) bytes = ReadOrNothing(*segment.file, 0, size);
   }
-  return std::nullopt;
+  segment.salt = SaltOf(bytes).value_or(0);
+  const std::optional<Frame> frame = ParseFrame(bytes, segment.salt);
+  if (!frame || frame->type != FrameType::kOpening) return std::nullopt;
+  return DecodeOpening(frame->body);
 }
 
 std::vector<Head> ReadHeads(Disk& disk, const std::filesystem::path& directory, bool from_device) {

@@ -64,6 +64,10 @@ Wait Contacts::Explain(const Election& election) const {
   if (!forcing && verified >= MajorityOf(voters.size())) return {Reason::kElection};
   if (!other_set.empty()) return {Reason::kOtherSet, other_set};
   if (!forcing && !node_.being_forced()) {
+    if (auto others = election.OfOtherHistory(); !others.empty()) {
+      return {Reason::kOtherHistory, others};
+    }
+    if (auto holders = election.Holders(); !holders.empty()) return {Reason::kHolders, holders};
     if (auto lost = LostLogs(voters, present); !lost.empty()) return {Reason::kOperator, lost};
     if (!other_seeds.empty()) return {Reason::kOtherSeeds, other_seeds};
   }

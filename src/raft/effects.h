@@ -19,6 +19,9 @@ struct HardState {
   uint64_t epoch_set_id = 0;  // The set from which it learnt the epoch of `term`. Zero if unknown.
   // A store that this log has brought past here has saved its History.
   Position stamped_after = kMaxPosition;
+  // A committed entry of the last term that this disk knew to have one. It tells two histories
+  // apart after a reboot, and means nothing once the log has replaced it.
+  LogPoint committed;
 
   bool operator==(const HardState&) const = default;
 };

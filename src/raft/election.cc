@@ -10,6 +10,7 @@ namespace underway::raft {
 namespace {
 
 constexpr uint64_t kForceTicks = 600;
+constexpr uint64_t kHolderTicks = 600;  // A holder that only restarts is not forgotten.
 constexpr uint32_t kMaxBackoffDoublings = 3;
 
 }  // namespace
@@ -29,6 +30,7 @@ Election::Election(NodeState& state) : node_(state) {
   if (Voters().size() > 1) {
     // A pre-vote disturbs no leader, so the first need not wait a whole timeout.
     timeout_at_ = state.now + state.RandomIn(1, 2 * kRetryTicks);
+    if (!state.config().founded()) timeout_at_ += state.limits().listen_ticks;
     if (state.replays()) Withdraw();
   }
 }
@@ -62,7 +64,36 @@ std::vector<MemberId> Election::Witnesses() const {
 
 bool Election::HasVote() const { return Contains(Voters(), node_.self()); }
 
+// A seed needs no such guard, since a founding takes its vote.
+void Election::OnRoster(const MemberId& from, bool holds_set) {
+  if (!holds_set || node_.config().founded() || Contains(node_.options.seeds, from)) {
+    holders_.erase(from);
+    return;
+  }
+  holders_[from] = node_.now;
+  if (!forcing() && role() != Role::kFollower) Withdraw();
+}
+
+std::vector<MemberId> Election::Holders() const {
+  std::vector<MemberId> holders;
+  if (node_.config().founded()) return holders;
+  for (const auto& [member, heard_at] : holders_) {
+    if (node_.now - heard_at <= kHolderTicks) holders.push_back(member);
+  }
+  return holders;
+}
+
+bool Election::MayFound() const {
+  return node_.now > node_.limits().listen_ticks && Holders().empty();
+}
+
+std::vector<MemberId> Election::OfOtherHistory() const {
+  if (!pre_vote_) return {};
+  return {pre_vote_->of_other_history.begin(), pre_vote_->of_other_history.end()};
+}
+
 bool Election::MayStand() const {
+  if (!node_.config().founded() && !forcing() && !MayFound()) return false;
   return !node_.installing && (HasVote() || node_.now < needed_until_) &&
          (forcing() || node_.is_new() || !node_.log_predates_force()) &&
          node_.log.StalledTicks(node_.now) < node_.limits().stall_ticks;
@@ -168,11 +199,24 @@ std::optional<uint64_t> Election::ForcedAt() const {
   return config.time_base ^ config.force_id;
 }
 
+// An unverified member names only an entry with a history id, so that no store that came without
+// its log holds up an election.
+std::optional<CommittedEntry> Election::LastCommitted() const {
+  const LogIndex& log = node_.index();
+  LogPoint point = node_.log.state().committed;
+  if (point.position < node_.commit || !log.Has(point)) point = node_.commit_point();
+  if (log.ConfigAt(point.position).set_version < kSetVersion7) return std::nullopt;
+  if (!node_.verified && (point.term == 0 || log.HistoryAt(point.position).id == 0)) {
+    return std::nullopt;
+  }
+  return CommittedEntry{point, log.FingerprintAt(point.position)};
+}
+
 bool Election::Lacks(const CommittedEntry& entry) const {
   const LogIndex& log = node_.index();
   const auto [term, position] = entry.point;
   if (forcing() || EpochOf(term) != EpochOf(log.last().term)) return false;
-  if (position < log.base().position) return false;
+  if (position < log.base().position) return log.base().term != 0 && term > log.base().term;
   return !log.Has(entry.point) || log.FingerprintAt(position) != entry.fingerprint;
 }
 
@@ -235,12 +279,10 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
   const bool holds_more = request.forced && last.term == 0 && last.position > request.last.position;
   const bool other_force = request.forced_at && EpochOf(request.last.term) == EpochOf(last.term) &&
                            ForcedAt().value_or(*request.forced_at) != *request.forced_at;
-  reply.granted =
-      free && up_to_date && !fenced && !other_force && !holds_more && !lapsed && !reply.other_seeds;
-  if (reply.granted && node_.verified &&
-      node_.index().ConfigAt(node_.commit).set_version >= kSetVersion7) {
-    reply.committed = {node_.commit_point(), node_.index().FingerprintAt(node_.commit)};
-  }
+  const bool vetoed = founds && !request.forced && !MayFound();
+  reply.granted = free && up_to_date && !fenced && !other_force && !holds_more && !lapsed &&
+                  !vetoed && !reply.other_seeds;
+  if (reply.granted) reply.committed = LastCommitted();
   backed_force_ |= request.forced && reply.granted;
   if (request.pre_vote || !reply.granted) return node_.Send(from, reply);
   took_part_in_force_ |= request.forced;
@@ -252,8 +294,16 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteRequest&
 void Election::On(const MemberId& from, const Sender& sender, const VoteReply& reply) {
   std::optional<Poll>& poll = reply.pre_vote ? pre_vote_ : vote_;
   if (!poll || poll->term != reply.term || reply.candidate_nonce != node_.nonce) return;
-  if (reply.granted && !(reply.committed && Lacks(*reply.committed))) {
+  const bool other_history = reply.committed && Lacks(*reply.committed);
+  poll->of_other_history.erase(from);
+  poll->unchecked.erase(from);
+  if (other_history) poll->of_other_history.insert(from);
+  if (reply.granted && !other_history) {
     poll->granted[from] = sender;
+    if (sender.verified && node_.config().IsVoter(from) && reply.committed &&
+        reply.committed->point.position < node_.index().base().position) {
+      poll->unchecked.insert(from);
+    }
   } else if (reply.pre_vote) {
     poll->granted.erase(from);
   }
@@ -272,6 +322,8 @@ bool Election::Carries(const Poll& poll, bool pre_vote) const {
   }
   if (forcing()) return tally.ReachedByAll() != 0;
   if (node_.verified && tally.ReachedByVerifiedMajority() != 0) return true;
+  // A verified majority can elect one of its own, and this log may be of a history that they undid.
+  if (!node_.verified && poll.unchecked.size() >= MajorityOf(voters.size())) return false;
   const auto granted = [&](const MemberId& member) { return poll.granted.contains(member); };
   return std::ranges::all_of(Asked(pre_vote), granted) &&
          (node_.being_forced() || LostLogs(voters, poll.granted).empty());

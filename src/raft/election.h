@@ -12,6 +12,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "raft/node_state.h"
@@ -38,7 +39,12 @@ class Election {
   std::vector<MemberId> Witnesses() const;
   bool forcing() const { return node_.now < force_until_; }
   bool HasVote() const;
+  // Members outside the seeds that hold the set of this member, which has none. It founds no other.
+  std::vector<MemberId> Holders() const;
+  // Members that have committed an entry which this log, though it is newer, lacks.
+  std::vector<MemberId> OfOtherHistory() const;
 
+  void OnRoster(const MemberId& from, bool holds_set);
   // Stops standing and restarts the timeout.
   void Withdraw();
   // `leader` may be this member.
@@ -68,14 +74,18 @@ class Election {
     Term term = 0;
     uint64_t opened_at = 0;
     Ballots granted;
+    std::set<MemberId> of_other_history;
+    std::set<MemberId> unchecked;  // Verified voters whose last commit is before this log's base.
   };
 
   void BeginForce(std::vector<MemberId> voters, const MemberId& sponsor);
+  bool MayFound() const;
   bool MayStand() const;
   bool WantsToLead() const;
   // Names the force that began this log's epoch, if any. Two forces can begin the same epoch,
   // and the terms of their logs do not compare.
   std::optional<uint64_t> ForcedAt() const;
+  std::optional<CommittedEntry> LastCommitted() const;
   // If so, this log is of a history that the set has undone, whatever its terms.
   bool Lacks(const CommittedEntry& entry) const;
   std::vector<MemberId> Asked(bool pre_vote) const;
@@ -86,7 +96,8 @@ class Election {
   NodeState& node_;
   Succession succession_{node_};
   uint64_t timeout_at_ = 0;
-  uint64_t needed_until_ = 0;  // Until then it stands even without a vote or a priority.
+  uint64_t needed_until_ = 0;             // Until then it stands even without a vote or a priority.
+  std::map<MemberId, uint64_t> holders_;  // When each was last heard.
   uint64_t force_until_ = 0;
   std::vector<MemberId> forced_voters_;
   MemberId sponsor_;  // The survivor that the operator asked.

@@ -198,7 +198,7 @@ bool Leader::Tick() {
   if (now - quorum_at > node_.limits().quorum_ticks || MajorityLostLogs()) return false;
 
   if (!self_votes_ && node_.config_committed()) {
-    if (!handover_) handover_ = {.give_up_at = now + node_.limits().election_ticks};
+    if (!handover_) BeginHandover({}, /*with_notice=*/true);
     handover_->must_step_down = true;
   }
   const auto electable = [&](const Peer* voter) {
@@ -211,7 +211,7 @@ bool Leader::Tick() {
   }
   if (!handover_) YieldIfStuck();
   if (!handover_) YieldIfOutranked();
-  if (handover_ && now >= handover_->give_up_at) {
+  if (handover_ && HandoverLapses()) {
     if (handover_->must_step_down) return false;
     handover_.reset();
   }

@@ -16,6 +16,7 @@
 #include "raft/node_state.h"
 #include "raft/peer.h"
 #include "raft/read_tickets.h"
+#include "raft/routes.h"
 #include "raft/status.h"
 
 namespace underway::raft {
@@ -47,6 +48,7 @@ class Leader {
   void TransferLeadership(const MemberId& target, bool force);
   void EndNotice();
   void OnIndexes(IndexRatings indexes) { indexes_ = std::move(indexes); }
+  void OnLinks(BrokenLinks broken) { broken_links_ = std::move(broken); }
   size_t CountApplied(Position position);
   // `from` may be this member.
   void ConfirmRead(const MemberId& from, uint64_t id);
@@ -75,10 +77,12 @@ class Leader {
     MemberId target;  // Empty for whichever follower is best.
     uint64_t give_up_at;
     bool must_step_down = false;
+    bool stuck = false;  // This leader makes no progress.
     bool abandons_entries = false;
-    bool only_upward = false;   // To a member that outranks this one.
-    uint64_t notice_until = 0;  // It still takes proposals until then.
-    uint64_t choosy_until = 0;  // Until then it waits for the fittest to hold the whole log.
+    bool only_upward = false;    // To a member that outranks this one.
+    uint64_t notice_until = 0;   // It still takes proposals until then.
+    uint64_t choosy_until = 0;   // Until then it waits for the fittest to hold the whole log.
+    uint64_t patient_until = 0;  // Until then, the wait for its last entry to commit is free.
     uint64_t ask_at = 0;
     std::vector<MemberId> asked;
   };
@@ -128,7 +132,9 @@ class Leader {
   bool MayChangeMembership() const;
   Config ConfigWithReportedSeeds() const;
   bool FarBehind(const Peer& peer) const;
-  void CheckQuorumRemains(const Config& next) const;
+  std::vector<MemberId> WorkingVoters(const Config& config) const;
+  bool Reaches(const MemberId& from, const MemberId& to, const Config& config) const;
+  void CheckSetGoesOn(const Config& next) const;
   // One that holds promotions back, by preference a silent one. Empty if none does.
   MemberId VoterUnawareOfJoiners() const;
   bool Equipped(const Peer& joiner) const;
@@ -146,6 +152,7 @@ class Leader {
   void YieldIfOutranked();
   void YieldIfStuck();
   void BeginHandover(const MemberId& target, bool with_notice);
+  bool HandoverLapses();
   Position LogOfSuccessor() const;
   bool Starved(const Peer& peer) const;
   void ContinueHandover();
@@ -177,6 +184,7 @@ class Leader {
   Position applied_lately_ = 0;
   Position applied_earlier_ = 0;
   IndexRatings indexes_;
+  BrokenLinks broken_links_;
   MemberId next_to_lead_;
   Outranked outranked_;
   std::optional<Handover> handover_;

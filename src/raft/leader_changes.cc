@@ -12,6 +12,7 @@ namespace {
 
 // How long a removed member is still sent the log, so that it learns of its removal.
 constexpr uint64_t kFarewellTicks = 100;
+constexpr size_t kLeastCandidatesInTurn = 2;  // One leads, and one can take over.
 
 }  // namespace
 
@@ -62,26 +63,94 @@ bool Leader::FarBehind(const Peer& peer) const {
   return peer.progress().applied < std::min(node_.store.recent_from, MajorityApplied());
 }
 
-// A configuration counts once it is logged, so one that cannot commit could not be undone either.
-void Leader::CheckQuorumRemains(const Config& next) const {
-  const std::vector<MemberId> voters = next.Voters();
-  std::vector<MemberId> unable;
-  for (const MemberId& voter : voters) {
+std::vector<MemberId> Leader::WorkingVoters(const Config& config) const {
+  std::vector<MemberId> voters = config.Voters();
+  std::erase_if(voters, [this](const MemberId& voter) {
     const Peer* peer = Find(voter);
-    const bool works = peer == nullptr ? node_.log.durable() >= roll_call_
-                                       : CanLead(*peer) && !FarBehind(*peer) &&
-                                             peer->progress().match.any >= roll_call_;
-    const bool aside = peer == nullptr ? node_.store.aside : peer->progress().condition.aside;
-    if (!works || aside) unable.push_back(voter);
-  }
-  const bool one_can_lead = std::ranges::any_of(voters, [&](const MemberId& voter) {
-    return next.PriorityOf(voter) > 0 && !Contains(unable, voter);
+    if (peer == nullptr) return node_.log.durable() < roll_call_ || node_.store.aside;
+    return !CanLead(*peer) || FarBehind(*peer) || peer->progress().match.any < roll_call_ ||
+           peer->progress().condition.aside;
   });
-  if (one_can_lead && voters.size() - unable.size() >= MajorityOf(voters.size())) return;
-  Fail(Code::kNodeNotFound,
-       "that would stop the set, since too few of the remaining members work. Down or catching "
-       "up: {}. Start or remove those first, or wait if they are migrating in place",
-       fmt::join(unable, ", "));
+  return voters;
+}
+
+// Directly, or through a member of `config`.
+bool Leader::Reaches(const MemberId& from, const MemberId& to, const Config& config) const {
+  const auto linked = [this](const MemberId& one, const MemberId& other) {
+    return !broken_links_.contains(std::minmax(one, other));
+  };
+  return linked(from, to) || std::ranges::any_of(config.Ids(), [&](const MemberId& bridge) {
+           const Peer* peer = Find(bridge);
+           const bool live = peer != nullptr ? peer->live() : bridge == node_.self();
+           return live && linked(from, bridge) && linked(bridge, to);
+         });
+}
+
+// Judges every requested change. A configuration counts once it is logged, so one that cannot
+// commit could not be undone either. One that takes nothing away passes, since it may be a repair.
+void Leader::CheckSetGoesOn(const Config& next) const {
+  const Config& current = node_.config();
+  const auto candidates_in = [this](const Config& config) {
+    std::vector<MemberId> voters = WorkingVoters(config);
+    std::erase_if(voters, [&](const MemberId& voter) { return config.PriorityOf(voter) == 0; });
+    return voters;
+  };
+  const auto hides_leader = [this](const Config& config) {
+    const ConfigMember* self = config.Find(node_.self());
+    return self != nullptr && self->placement.hidden;
+  };
+  const auto holds_together = [&](const Config& config) {
+    const std::vector<MemberId> working = WorkingVoters(config);
+    return std::ranges::any_of(candidates_in(config), [&](const MemberId& candidate) {
+      const size_t reached = std::ranges::count_if(
+          working, [&](const MemberId& voter) { return Reaches(candidate, voter, config); });
+      return reached >= MajorityOf(config.Voters().size());
+    });
+  };
+  const std::vector<MemberId> voters = next.Voters(), working = WorkingVoters(next);
+  const size_t candidates = candidates_in(next).size();
+  const bool takes_vote = voters != current.Voters();
+  const bool takes_candidate = candidates < candidates_in(current).size();
+  const bool hides = hides_leader(next) && !hides_leader(current);
+
+  if ((takes_vote && working.size() < MajorityOf(voters.size())) ||
+      (candidates == 0 && (takes_vote || takes_candidate || hides))) {
+    std::vector<MemberId> unable = voters;
+    std::erase_if(unable, [&](const MemberId& voter) { return Contains(working, voter); });
+    Fail(Code::kNodeNotFound,
+         "that would stop the set, since too few of the remaining members work{}. Down or catching "
+         "up: {}. Start or remove those first, or wait if they are migrating in place",
+         candidates == 0 ? " and may lead" : "", fmt::join(unable, ", "));
+  }
+  if (!holds_together(next) && holds_together(current)) {
+    std::vector<std::string> links;
+    for (const auto& [one, other] : broken_links_) {
+      if (Contains(working, one) && Contains(working, other)) {
+        links.push_back(fmt::format("{} and {}", one, other));
+      }
+    }
+    Fail(Code::kNodeNotFound,
+         "that would stop the set, since too few of the remaining members reach each other. First "
+         "mend the network between {}",
+         fmt::join(links, ", and between "));
+  }
+  // Nobody forwards messages to a leader that has left, and it must still commit its removal.
+  const size_t in_direct_reach = std::ranges::count_if(
+      working, [&](const MemberId& voter) { return Reaches(node_.self(), voter, Config()); });
+  if (next.Find(node_.self()) == nullptr && in_direct_reach < MajorityOf(voters.size())) {
+    Fail(Code::kNodeNotFound,
+         "that would stop the set, since the leader's links with some members are down. Mend the "
+         "network, or have the leader step down first");
+  }
+  const auto is_aside = [&](const Peer* voter) {
+    return voter->live() && voter->progress().condition.aside && next.IsVoter(voter->id());
+  };
+  if (takes_candidate && candidates < kLeastCandidatesInTurn &&
+      (node_.store.aside || std::ranges::any_of(voters_, is_aside))) {
+    Fail(Code::kNodeNotFound,
+         "a member is migrating in place, so two others must be able to lead. Wait for its turn to "
+         "end, or first give another member a priority above 0");
+  }
 }
 
 Position Leader::ChangeMembership(const MembershipChange& change) {
@@ -90,7 +159,7 @@ Position Leader::ChangeMembership(const MembershipChange& change) {
          "an earlier change of membership or leadership has not finished; try again");
   }
   const Config next = ChangedConfig(ConfigWithReportedSeeds(), change);
-  if (next.Voters() != node_.config().Voters()) CheckQuorumRemains(next);
+  CheckSetGoesOn(next);
   return LogConfig(next);
 }
 

@@ -19,6 +19,7 @@ constexpr uint64_t kWarningTicks = 10;
 // A rival drops out for a moment after each change of an index, until it has reported again.
 constexpr uint64_t kRivalGapTicks = 60;
 constexpr uint64_t kVainAskTicks = 1200;
+constexpr uint64_t kSlowCommitTicks = 300;
 
 }  // namespace
 
@@ -98,6 +99,18 @@ void Leader::BeginHandover(const MemberId& target, bool with_notice) {
                .choosy_until = begins_at + node_.limits().heartbeat_ticks};
 }
 
+// On slow disks, a handover that is tried again by itself would never see its last entry commit. A
+// later write could not commit before that entry either.
+bool Leader::HandoverLapses() {
+  Handover& handover = *handover_;
+  const uint64_t ticks = node_.limits().election_ticks;
+  if (handing_over() && node_.now < handover.patient_until && !handover.must_step_down &&
+      node_.commit < node_.log.last() && !EntriesDoNotArrive(ticks)) {
+    handover.give_up_at = std::max(handover.give_up_at, node_.now + 2 * ticks);
+  }
+  return node_.now >= handover.give_up_at;
+}
+
 void Leader::EndNotice() {
   if (!in_notice()) return;
   const uint64_t saved = handover_->notice_until - node_.now;
@@ -141,6 +154,7 @@ void Leader::YieldIfOutranked() {
   outranked_ = {};
   BeginHandover({}, /*with_notice=*/true);
   handover_->only_upward = true;
+  handover_->patient_until = node_.now + kSlowCommitTicks;
   node_.out.yields_because = soonest->reason;
 }
 
@@ -159,6 +173,7 @@ void Leader::YieldIfStuck() {
       std::ranges::any_of(peers_, [this](const Peer& peer) { return CanLead(peer); });
   if (unheard || reads_hang || health_.Stuck(patience)) {
     BeginHandover({}, /*with_notice=*/false);
+    handover_->stuck = true;
     handover_->abandons_entries = unheard;
     node_.out.yields_because = unheard ? "its entries do not reach the other members"
                                : reads_hang
@@ -224,13 +239,18 @@ void Leader::ContinueHandover() {
   const auto rank = [&](const Peer& peer) {
     const Fitness fitness = FitnessOf(peer);
     const bool starved = handover.abandons_entries && Starved(peer);
-    return std::tuple(starved && first_try && fitness.current,
+    return std::tuple(fitness.electable, starved && first_try && fitness.current,
                       -std::ranges::count(handover.asked, peer.id()), starved, fitness);
   };
   const bool choosy = !handover.abandons_entries && node_.now < handover.choosy_until;
+  // One with priority 0 may hold the only log that will do. It passes that on to one that may lead.
+  const bool through_any =
+      handover.stuck && std::ranges::any_of(voters_, [this](const Peer* voter) {
+        return CanLead(*voter) && FitnessOf(*voter).electable;
+      });
   const Peer* best = nullptr;
   for (const Peer& peer : peers_) {
-    if (!CanLead(peer) || !FitnessOf(peer).electable) continue;
+    if (!CanLead(peer) || !(through_any || FitnessOf(peer).electable)) continue;
     if (!choosy && peer.progress().match.any < needed) continue;
     if (handover.only_upward && !AdvantageOf(peer)) continue;
     if (!handover.target.empty() && peer.id() != handover.target) continue;

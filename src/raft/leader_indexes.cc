@@ -59,7 +59,7 @@ void Leader::AnswerIndexQuestions() {
       if (question->answer == Answer::kCopy) question->withheld = LogNoop();
     } else if (peer.progress().installing) {
       question->copy_begun = true;
-    } else if (question->copy_begun || peer.progress().applied >= question->withheld ||
+    } else if (question->copy_begun || peer.progress().store_position >= question->withheld ||
                !HasQuorumWithout(peer)) {
       question->answer = Answer::kServe;  // It has to build them after all.
     } else if (node_.applied >= question->withheld && peer.live()) {

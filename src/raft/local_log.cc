@@ -40,6 +40,11 @@ void LocalLog::SetKnowsCommit() {
   state_changed_ = true;
 }
 
+void LocalLog::SetCommitted(LogPoint point) {
+  state_.committed = point;
+  committed_changed_ = true;
+}
+
 void LocalLog::Add(Entry entry) {
   const bool replaces = entry.position <= last();
   index_.Append(entry);  // First, since it may throw.
@@ -73,7 +78,8 @@ void LocalLog::Replace(LogIndex index) {
 std::optional<Write> LocalLog::TakeWrite(uint64_t now) {
   if (!state_changed_ && written_ == last()) return std::nullopt;
   Write write{.id = next_write_++};
-  if (std::exchange(state_changed_, false)) write.state = state_;
+  if (state_changed_ || committed_changed_) write.state = state_;
+  state_changed_ = committed_changed_ = false;
   write.entries.reserve(last() - written_);
   Copy(written_ + 1, last(), std::numeric_limits<size_t>::max(), write.entries);
   written_ = last();

@@ -29,6 +29,7 @@ class LocalLog {
   void SetVote(Term term, MemberId vote);
   void ForgetTerm();  // And the vote. Only for a log without entries, under a new nonce.
   void SetKnowsCommit();
+  void SetCommitted(LogPoint point);  // It is written with the next write, and causes none.
   // Call it just before the SetVote that enters the epoch, which writes both.
   void SetEpochSet(uint64_t set_id) { state_.epoch_set_id = set_id; }
   void Add(Entry entry);  // As LogIndex::Append.
@@ -65,6 +66,7 @@ class LocalLog {
   Position durable_;
   Position written_;  // Handed to the driver.
   bool state_changed_ = false;
+  bool committed_changed_ = false;
   uint64_t next_write_ = 1;
   uint64_t persisted_write_ = 0;
   uint64_t vote_write_ = 0;

@@ -60,7 +60,7 @@ struct VoteReply {
   uint64_t candidate_nonce = 0;
   bool granted = false;
   bool other_seeds = false;  // Refused because the two would found different sets.
-  // The last that a verified voter knows of. From set version 7 on, and only if granted.
+  // The last that the voter knows of. From set version 7 on, and only if granted.
   std::optional<CommittedEntry> committed;
 };
 

@@ -83,6 +83,15 @@ class Node::Machine {
     election.OnLeaderLost();
   }
 
+  // A member without a vote sends nothing else, so this is where it learns that it was left out.
+  void OnRoster(const MemberId& from, uint64_t set_id, bool ours) {
+    election.OnRoster(from, set_id != 0 && ours);
+    if (leader && EpochOf(state.term()) > 0 && set_id == state.config().set_id &&
+        state.config().Find(from) == nullptr) {
+      state.Send(from, LeftOut{});
+    }
+  }
+
   void Step(const MemberId& from, Message& message) {
     if (!Screen(from, message)) return;
     const Sender& sender = message.sender;
@@ -303,6 +312,11 @@ class Node::Machine {
         state.index().ConfigAt(state.durable_commit()).founded()) {
       state.log.SetKnowsCommit();
     }
+    // A term's first write follows its first commit, so each disk that has the write has this too.
+    const LogPoint saved = state.log.state().committed, point = state.commit_point();
+    if (point.term != saved.term && (point.term > saved.term || !state.index().Has(saved))) {
+      state.log.SetCommitted(point);
+    }
   }
 
   uint64_t leader_heard_at_ = 0;  // Zero once the leader is presumed dead.
@@ -349,6 +363,14 @@ void Node::OnPeerRefused(const MemberId& peer) { machine_->OnPeerRefused(peer); 
 
 void Node::OnAppendsMoving(const MemberId& peer) {
   if (machine_->leader) machine_->leader->OnAppendsMoving(peer);
+}
+
+void Node::OnLinks(BrokenLinks broken) {
+  if (machine_->leader) machine_->leader->OnLinks(std::move(broken));
+}
+
+void Node::OnRoster(const MemberId& from, uint64_t set_id, bool ours) {
+  machine_->OnRoster(from, set_id, ours);
 }
 
 void Node::OnReadWait(uint64_t ticks) { machine_->state.read_wait_ticks = ticks; }

@@ -16,6 +16,7 @@
 #include "base/error.h"
 #include "raft/effects.h"
 #include "raft/options.h"
+#include "raft/routes.h"
 #include "raft/status.h"
 
 namespace underway::raft {
@@ -41,6 +42,11 @@ class Node {
   void OnPeerRefused(const MemberId& peer);
   // Optional: many more bytes of appends have reached `peer`, so its link is at worst slow.
   void OnAppendsMoving(const MemberId& peer);
+  // Optional, before each Tick on a leader.
+  void OnLinks(BrokenLinks broken);
+  // `from` lists this member in the set `set_id`, which is zero if it has none. It is `ours` if the
+  // seeds name a majority of it. Members tell each other so several times a second.
+  void OnRoster(const MemberId& from, uint64_t set_id, bool ours);
 
   // Optional, before each Tick: how long the oldest unfinished read of the store has taken.
   void OnReadWait(uint64_t ticks);

@@ -22,6 +22,7 @@ struct Limits {
   uint32_t stall_ticks = 40;      // A leader that is stuck this long yields to one that is not.
   uint32_t lag_ticks = 60;        // A member this far behind, or without a leader, is unhealthy.
   uint32_t notice_ticks = 0;      // A planned handover waits at most this long for Node::EndNotice.
+  uint32_t listen_ticks = 0;      // A member without a set waits this long for Node::OnRoster.
   size_t append_bytes = 1 << 20;  // One Append; a larger entry travels alone.
   size_t in_flight_bytes = 32 << 20;       // Sent to one follower and not yet durable there.
   size_t apply_bytes = 32 << 20;           // Handed out and not yet applied.

@@ -96,7 +96,8 @@ void Peer::On(const Sender& sender, HeartbeatReply& reply) {
   Match(sender, reply.durable);
   progress_.confirmed = std::max(progress_.confirmed, reply.leader_last);
   if (reply.round >= progress_.round.any) {
-    progress_.applied = reply.applied;
+    progress_.applied = std::min(reply.applied, progress_.match.any);
+    progress_.store_position = reply.applied;
     progress_.installing = reply.installing;
     if (reply.equipped_at) HearOfIndexes(*reply.equipped_at, reply.applied);
   }

@@ -37,7 +37,8 @@ struct PeerProgress {
   Acknowledged<uint64_t> round;
   Acknowledged<uint64_t> heard;  // A tick.
   Position confirmed = 0;        // It was still in this term after this entry was appended.
-  Position applied = 0;
+  Position applied = 0;          // At most `match`, since its store may be of another history.
+  Position store_position = 0;   // As it says.
   Position equipped_at = 0;
   Position verify_position = 0;  // Of the Verify entry for this boot, if this leader logged one.
   uint64_t copy_at = 0;          // The tick at which it is to be sent for the unique indexes.

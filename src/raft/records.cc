@@ -135,6 +135,8 @@ std::string EncodeHardState(const HardState& state) {
   PutVarint(out, state.knows_commit);
   PutFixed(out, state.epoch_set_id);
   PutVarint(out, state.stamped_after.number());
+  PutVarint(out, state.committed.term.number());
+  PutVarint(out, state.committed.position.number());
   return out;
 }
 
@@ -145,6 +147,7 @@ HardState DecodeHardState(std::string_view bytes) {
   if (in.done()) return state;
   state.epoch_set_id = in.Fixed<uint64_t>();
   state.stamped_after = Position(in.Varint());
+  if (!in.done()) state.committed = {Term(in.Varint()), Position(in.Varint())};
   return state;
 }
 

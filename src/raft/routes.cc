@@ -79,6 +79,8 @@ void Routes::Update(Route& route) {
 std::optional<LinkReport> Routes::Tick() {
   ++now_;
   for (Route& route : routes_) Update(route);
+  std::erase_if(ways_back_,
+                [&](const auto& way) { return now_ - way.second.used_at > kSilenceTicks; });
   if (now_ % kReportTicks != 0) return std::nullopt;
   LinkReport report;
   for (const Route& route : routes_) {
@@ -95,15 +97,44 @@ void Routes::Hear(const MemberId& from, LinkReport report) {
   route->report = std::move(report);
 }
 
+void Routes::OnForwarded(const MemberId& sender, const MemberId& bridge) {
+  if (Find(sender) == nullptr) ways_back_[sender] = {bridge, now_};
+}
+
 const MemberId* Routes::Bridge(const MemberId& to) const {
   const auto route = std::ranges::find_if(
       routes_, [&](const Route& each) { return !each.bridge.empty() && each.to == to; });
-  return route == routes_.end() ? nullptr : &route->bridge;
+  if (route != routes_.end()) return &route->bridge;
+  const auto way = ways_back_.find(to);
+  return way == ways_back_.end() ? nullptr : &way->second.bridge;
 }
 
 bool Routes::Forwards(const MemberId& to) const {
   const Route* route = Find(to);
   return route != nullptr && Linked(*route);
+}
+
+BrokenLinks Routes::Broken() const {
+  std::map<MemberId, std::vector<MemberId>> linked{{self_, {}}};
+  std::set<MemberId> reporters{self_};  // The rest are down, or of a release without reports.
+  for (const Route& route : routes_) {
+    if (!Heard(route)) continue;
+    if (Linked(route)) linked[self_].push_back(route.to);
+    linked[route.to] = route.report.linked;
+    reporters.insert(route.to);
+    reporters.insert(route.report.heard.begin(), route.report.heard.end());
+  }
+  const auto denies = [&](const MemberId& one, const MemberId& other) {
+    return linked.contains(one) && !Contains(linked.at(one), other);
+  };
+  BrokenLinks broken;
+  for (auto one = reporters.begin(); one != reporters.end(); ++one) {
+    for (auto other = std::next(one); other != reporters.end(); ++other) {
+      const bool told = linked.contains(*one) || linked.contains(*other);
+      if (!told || denies(*one, *other) || denies(*other, *one)) broken.emplace(*one, *other);
+    }
+  }
+  return broken;
 }
 
 }  // namespace underway::raft

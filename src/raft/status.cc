@@ -51,6 +51,19 @@ std::string Describe(const Wait& wait) {
     case Wait::Reason::kOtherSeeds:
       return fmt::format("cannot found the set: start {} with the same --members as this member",
                          members);
+    case Wait::Reason::kHolders:
+      return fmt::format(
+          "waiting for an operator: this member has no log, and its set's data is still on {}. "
+          "Bring "
+          "back the voters' directories or force the set there. To found a new set instead, empty "
+          "or stop those members",
+          members);
+    case Wait::Reason::kOtherHistory:
+      return fmt::format(
+          "two histories: this member holds one, and the other is on {}, as after the set went "
+          "back to old disks. Empty this member to keep theirs, or force the set here to keep its "
+          "own",
+          members);
     case Wait::Reason::kOtherSet:
       return fmt::format("the data of {} belongs to another set than this member's", members);
     case Wait::Reason::kForced:

@@ -47,9 +47,11 @@ struct Wait {
     kWitnesses,   // This disk may be from before the set grew; `members`, silent, would know.
     kOperator,    // `members`, a majority, have lost their logs. Only Force goes on from here.
     kOtherSeeds,  // `members` were started with another `--members`, so the set is not founded.
-    kOtherSet,    // `members` belong to another set.
-    kForced,      // The set was forced, and this member's log is from before.
-    kNotAMember,  // The configuration gives this member no vote, and no leader is in touch.
+    kHolders,     // This member has no set, and `members`, outside its seeds, still hold the data.
+    kOtherHistory,  // `members` have committed entries that this newer log lacks.
+    kOtherSet,      // `members` belong to another set.
+    kForced,        // The set was forced, and this member's log is from before.
+    kNotAMember,    // The configuration gives this member no vote, and no leader is in touch.
   };
   Reason reason = Reason::kNone;
   std::vector<MemberId> members;

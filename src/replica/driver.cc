@@ -7,11 +7,13 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "runtime/time_slice.h"
+#include "tls/address.h"
 
 namespace underway::replica {
 namespace {
 
 constexpr uint64_t kGossipTicks = 4;
+constexpr uint32_t kListenTicks = 20;  // For a distant member to connect, and send its roster.
 constexpr int64_t kLeastWritesToRest = 16;
 constexpr std::chrono::microseconds kRestPerWrite{4};
 constexpr std::chrono::microseconds kLongestRest{750};
@@ -29,6 +31,12 @@ size_t RoughBytes(const raft::Message& message) {
   return bytes;
 }
 
+// No other machine can hold such a set's data, and scripts expect it to take writes at once.
+bool IsForOneMachine(const Options& options) {
+  return options.members.size() == 1 &&
+         raft::Contains({"localhost", "127.0.0.1", "::1"}, tls::SplitAddress(options.self).first);
+}
+
 raft::Options NodeOptions(const Options& options, StateMachine& machine) {
   raft::Options node{.self = options.self,
                      .seeds = options.members,
@@ -40,6 +48,7 @@ raft::Options NodeOptions(const Options& options, StateMachine& machine) {
   if (machine.AppliedHistory().id != 0) {
     node.least_set_version = std::max(node.least_set_version, kSetVersion7);
   }
+  if (!IsForOneMachine(options)) node.limits.listen_ticks = kListenTicks;
   OutrankEarlierSets(options.directory, node);
   return node;
 }
@@ -209,6 +218,7 @@ void Driver::Tick() {
   node_.Use([&](raft::Node& node) {
     node.OnStoreState(store_);
     for (const MemberId& peer : moving) node.OnAppendsMoving(peer);
+    if (node.role() == raft::Role::kLeader) node.OnLinks(relay_.BrokenLinks());
     node.OnReadWait(read_wait / raft::kTickInterval);
     node.Tick(OpeningSeconds());
   });
@@ -227,8 +237,10 @@ void Driver::Receive(const MemberId& from, Topic topic, const raft::Payload& bod
     tracker_.OnGossip(from, body.bytes());
     node_.Use([&](raft::Node& node) { node.OnClock(OpeningSeconds()); });
   } else if (topic == Topic::kRoster) {
+    const uint64_t set_id =
+        node_.Use([&](raft::Node& node) { return namesakes_.OnRoster(node, from, body.bytes()); });
     // Another set learns that this address is no longer its member's.
-    if (tracker_.IsOtherSet(namesakes_.OnRoster(from, body.bytes()))) Gossip(from);
+    if (tracker_.IsOtherSet(set_id)) Gossip(from);
   }
   if (topic != Topic::kConsensus || tracker_.IsTooOld(from)) return;
   raft::Message message = raft::DecodeMessage(body);

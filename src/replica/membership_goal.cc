@@ -20,6 +20,7 @@ constexpr auto kMembershipPatience = 30s;  // Without a change, or a new member 
 constexpr uint64_t kRollCallTicks = 10s / raft::kTickInterval;
 // A leaver that has been silent this long helps no majority, so it need not wait for a joiner.
 constexpr auto kDeadAfter = 2s;
+constexpr size_t kMostAddressBytes = 255;  // As in `--members`.
 
 // A member that is to go or to lose its vote: a silent one by preference, and the leader last.
 const raft::MemberStatus* NextLeaver(const raft::Status& status, const raft::Config& wanted) {
@@ -87,6 +88,13 @@ std::optional<raft::MembershipChange> NextChange(const raft::Status& status,
 
 bool Shrinks(const raft::Config& config, const raft::MembershipChange& change) {
   return change.kind == Kind::kRemove || config.IsVoter(change.member);
+}
+
+// Whether the set would depend more on the other members.
+bool Weakens(const raft::Config& config, const raft::MembershipChange& change) {
+  return Shrinks(config, change) || std::ranges::any_of(change.placements, [&](const auto& each) {
+           return config.IsVoter(each.first) && each.second.priority == 0;
+         });
 }
 
 void CheckWanted(const raft::Config& wanted, int set_version) {
@@ -157,7 +165,7 @@ class ReachMembership {
     if (Clock::now() < deadline_) return false;
     if (joining != nullptr && !joining->live && !replaced && status.config_committed) {
       // Left in the configuration, it would hold up later changes, and a quorum of every member.
-      node.ChangeMembership({Kind::kRemove, joining->id});
+      node.ChangeMembership(Withdrawal(joining->id));
       withdrawn_ = joining->id;
       deadline_ = Clock::now() + kMembershipPatience;
       return false;
@@ -202,6 +210,7 @@ class ReachMembership {
                            [&](const MemberId& id) { return !IsAsWanted(status.config, id); });
     }
     newest_ = wanted_.members;
+    before_ = status.config;
     begun_ = true;
   }
 
@@ -231,11 +240,29 @@ class ReachMembership {
     return Clock::now() > leaver_heard_at_ + kDeadAfter && !raft::SeedsProblem(without);
   }
 
+  // Makes a joiner what it was. An earlier request may have asked for its vote, and then only its
+  // recorded seeds show that it was a member before.
+  raft::MembershipChange Withdrawal(const MemberId& joiner) const {
+    const raft::ConfigMember* was = before_.Find(joiner);
+    if (was == nullptr || (was->voting != VotingRole::kLearner && was->seeds.empty())) {
+      return {Kind::kRemove, joiner};
+    }
+    raft::Placement placement = was->placement;
+    placement.priority = 0;
+    return {Kind::kAddLearner, joiner, {{joiner, placement}}};
+  }
+
   bool AwaitWithdrawal(const raft::Status& status) const {
-    const bool gone = status.config_committed && status.config.Find(withdrawn_) == nullptr;
-    if (!gone && Clock::now() < deadline_) return false;
+    const raft::ConfigMember* member = status.config.Find(withdrawn_);
+    const bool done =
+        status.config_committed && (member == nullptr || member->voting == VotingRole::kLearner);
+    if (!done && Clock::now() < deadline_) return false;
+    if (done && member != nullptr) {
+      Fail(Code::kExceededTimeLimit, "{} does not answer, so it stays a member without a vote",
+           withdrawn_);
+    }
     Fail(Code::kExceededTimeLimit, "{} has not joined, since it does not answer{}", withdrawn_,
-         gone ? ", and has been taken out again" : ": start or remove it");
+         done ? ", and has been taken out again" : ": start or remove it");
   }
 
   bool IsAsWanted(const raft::Config& config, const MemberId& id) const {
@@ -257,10 +284,11 @@ class ReachMembership {
          fmt::join(newest.Ids(), ", "));
   }
 
-  // A removal waits until those that remain have synced a new entry, or have had the time to.
+  // A change that weakens the set waits until the other voters have synced a new entry, or have had
+  // the time to.
   bool KnowsWhoWorks(raft::Node& node, const raft::Status& status,
                      const raft::MembershipChange& change) {
-    if (!Shrinks(status.config, change)) return true;
+    if (!Weakens(status.config, change)) return true;
     if (roll_call_ == 0) {
       roll_call_ = node.CallRoll();
       roll_call_at_ = status.now;
@@ -281,16 +309,17 @@ class ReachMembership {
       roll_call_ = 0;
       deadline_ = Clock::now() + kMembershipPatience;
     } catch (const Error& error) {
-      // The others may seem down because this leader is cut off. It then steps down soon.
-      if (error.code() == Code::kNodeNotFound && status.commit < roll_call_ &&
-          status.now - roll_call_at_ <= uint64_t{2} * raft::Limits().quorum_ticks) {
-        return;
-      }
+      // A link seems down while a report is late. And the others may seem down because this leader
+      // is cut off, which then steps down soon.
+      const uint64_t doubt_ticks =
+          uint64_t{raft::Limits().quorum_ticks} * (status.commit < roll_call_ ? 2 : 1);
+      if (error.code() == Code::kNodeNotFound && status.now - roll_call_at_ <= doubt_ticks) return;
       if (error.code() != Code::kConfigurationInProgress || Clock::now() > deadline_) throw;
     }
   }
 
   raft::Config wanted_;
+  raft::Config before_;  // When this request began.
   uint64_t version_;
   WantedMembers& newest_;
   StatusSource gossip_;
@@ -310,6 +339,14 @@ class ReachMembership {
 }  // namespace
 
 void CheckAddresses(std::vector<MemberId> members) {
+  for (const MemberId& member : members) {
+    if (member.size() > kMostAddressBytes ||
+        std::ranges::any_of(member, [](unsigned char c) { return c < ' '; })) {
+      Fail(Code::kInvalidReplicaSetConfig,
+           "a member's address takes at most {} bytes and no control characters",
+           kMostAddressBytes);
+    }
+  }
   std::ranges::sort(members);
   if (const auto twice = std::ranges::adjacent_find(members); twice != members.end()) {
     Fail(Code::kInvalidReplicaSetConfig, "{} is listed twice", *twice);

@@ -25,7 +25,7 @@ void Namesakes::PutRoster(std::string& out, const raft::Config& config) {
   }
 }
 
-uint64_t Namesakes::OnRoster(const MemberId& from, std::string_view roster) {
+uint64_t Namesakes::OnRoster(raft::Node& node, const MemberId& from, std::string_view roster) {
   Reader reader(roster);
   const auto set_id = reader.Fixed<uint64_t>();
   size_t voters = 0, named = 0;
@@ -39,6 +39,7 @@ uint64_t Namesakes::OnRoster(const MemberId& from, std::string_view roster) {
   }
   // The leader checks a joiner's `--members`, and tells whoever is adding it what to change.
   Remember(from, set_id, named >= (joining ? 1 : raft::MajorityOf(voters)));
+  node.OnRoster(from, set_id, named >= raft::MajorityOf(voters));
   return set_id;
 }
 

@@ -19,8 +19,8 @@ class Namesakes {
   explicit Namesakes(const Options& options) : options_(options) {}
 
   static void PutRoster(std::string& out, const raft::Config& config);
-  // Returns the id of the sender's set.
-  uint64_t OnRoster(const MemberId& from, std::string_view roster);
+  // Tells `node` of it. Returns the id of the sender's set.
+  uint64_t OnRoster(raft::Node& node, const MemberId& from, std::string_view roster);
 
   // Whether `node` may see the message. A reply from a set that may be another loses its term.
   bool Admits(const raft::Node& node, const MemberId& from, raft::Message& message);

@@ -4,7 +4,7 @@ from harness import wait_until
 from known_bugs import known_bug
 from migrations.test_migration_in_place import FREE_BYTES
 from migrations.test_service_during_a_turn import pause_a_turn
-from replica_tools import SHORT_RETENTION, FaultyDisk, outrun_retention, preload, reconfigure
+from replica_tools import SHORT_RETENTION, FaultyDisk, outrun_retention, preload
 
 
 def tight_and_faulty(member):
@@ -28,16 +28,3 @@ def test_writes_go_on_beside_a_member_that_needs_a_copy(make_set):
     whole.start()
     notes = members.new_client(timeoutMS=1000).shop.notes
     wait_until(lambda: notes.insert_one({}), "a write", timeout=8)
-
-
-@known_bug("KB972", "the only member that may lead cannot serve the collection that it migrates")
-def test_a_collection_is_served_if_only_the_migrating_member_may_lead(make_set):
-    members = make_set(3, start=False)
-    disks = {member: tight_and_faulty(member) for member in members.members}
-    _, aside, leader, whole = pause_a_turn(members.start())
-    wait_until(lambda: reconfigure(members, members.members, {whole: {"priority": 0}}))
-    wait_until(lambda: whole.client.admin.command("hello").get("passive"))
-    disks[aside].fail("hang", "store/generation-1/files")  # The turn lasts, as a large one would.
-    leader.kill()
-    invoices = members.new_client(timeoutMS=1000).shop.invoices
-    wait_until(lambda: invoices.insert_one({}), "a write", timeout=8)

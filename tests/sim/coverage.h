@@ -65,6 +65,8 @@ enum class Outcome {
   kQuickFailover,
   kLeadReturnedByPriority,
   kLogPassedOnByPriorityZero,
+  kChangeBesideCuts,
+  kFoundingHeldUp,
   kRestore,
   kForce,
   kForceWithoutLog,

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "raft/quorum.h"
 #include "sim/member.h"
 #include "sim/process.h"
 #include "sim/world.h"
@@ -72,6 +73,18 @@ void Network::Report(size_t from, const MemberId& to, const raft::LinkReport& re
       process->routes().Hear(world_.members[from]->id(), report);
     }
   });
+}
+
+void Network::SendRoster(size_t from, const raft::Config& config) {
+  const std::vector<MemberId> voters = config.Voters();
+  for (const raft::ConfigMember& listed : config.members) {
+    Member& receiver = world_.Named(listed.id);
+    if (receiver.running() == nullptr || !Reaches(from, receiver.number())) continue;
+    const size_t named = std::ranges::count_if(
+        voters, [&](const MemberId& id) { return world_.Named(id).number() < receiver.named; });
+    receiver.running()->node().OnRoster(world_.members[from]->id(), config.set_id,
+                                        named >= raft::MajorityOf(voters.size()));
+  }
 }
 
 void Network::Hop(size_t origin, size_t from, size_t to, raft::Outgoing outgoing) {

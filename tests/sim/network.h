@@ -25,6 +25,7 @@ class Network {
 
   void Send(size_t from, raft::Outgoing outgoing);
   void Report(size_t from, const MemberId& to, const raft::LinkReport& report);
+  void SendRoster(size_t from, const raft::Config& config);
   bool Reaches(size_t from, size_t to) const;
   // A lasting split in two. All members begin on one side.
   bool side(size_t member) const { return sides_[member]; }

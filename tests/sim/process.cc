@@ -55,6 +55,8 @@ void Process::Tick() {
 void Process::TickRoutes() {
   const std::optional<raft::LinkReport> report = routes_.Tick();
   if (!report) return;
+  if (node_.role() == raft::Role::kLeader) node_.OnLinks(routes_.Broken());
+  world_.network.SendRoster(member_.number(), node_.log().config());
   for (const MemberId& other : routes_.Others()) {
     world_.network.Report(member_.number(), other, *report);
   }

@@ -6,6 +6,7 @@
 #include "sim/clients.h"
 #include "sim/leadership.h"
 #include "sim/liveness.h"
+#include "sim/membership.h"
 #include "sim/nemesis.h"
 #include "sim/operator.h"
 
@@ -17,6 +18,7 @@ constexpr Micros kConvergeWithin = 90 * kSecond;
 constexpr uint64_t kLivenessPercent = 40;
 constexpr uint64_t kLeadershipPercent = 60;  // Of the rest.
 constexpr uint64_t kDisasterPercent = 40;    // Of the sets whose members never change.
+constexpr uint64_t kChangesPercent = 50;     // Of those without a disaster.
 constexpr Micros kSwapsLast = 5 * kSecond;
 constexpr Micros kLookEvery = 200 * kMilli;
 
@@ -114,6 +116,8 @@ Result Simulate(uint64_t seed, size_t voters, bool trace) {
     const Settings& settings = world.settings;
     if (settings.members == settings.voters && world.random.Percent(kDisasterPercent)) {
       CheckDisaster(world);
+    } else if (world.random.Percent(kChangesPercent)) {
+      CheckChangesOfMembers(world, clients);
     }
   } catch (const std::exception& failure) {
     result.violation = failure.what();

@@ -36,6 +36,7 @@ Settings Settings::Draw(Random& random, size_t voters) {
     s.limits.cache_bytes = random.OneOf({0, 500, 5000});
   }
   s.limits.notice_ticks = random.OneOf({0, 2});
+  s.limits.listen_ticks = 4;
   s.backup_position = random.Percent(10) ? Position(1000) : Position();
   s.retention = random.OneOf({0, 10, 40, 100'000});
   s.sync_time = random.OneOf({1, 5, 40}) * kMilli;

@@ -163,7 +163,7 @@ void ServeCopies(const Channel& channel, Checkpoints& checkpoints, Resources& re
     }
     PutFixed(answer, code);
     PutFixed(answer, Checksum(answer));
-    WriteMessage(*channel.socket, answer, Clock::now() + kReadPatience);
+    WriteLongMessage(*channel.socket, answer, Checkpoints::kIdleLimit);
   }
 } catch (const Error& error) {
   LogInfo("the copy connection from {} has ended: {}", channel.peer, error.what());
@@ -180,9 +180,8 @@ RemoteCheckpoints::RemoteCheckpoints(Channel channel, std::function<bool()> call
 RemoteCheckpoints::~RemoteCheckpoints() { ended_.set_value(); }
 
 std::string RemoteCheckpoints::Call(const std::string& request, Clock::duration patience) {
-  const Deadline deadline = Clock::now() + patience;
-  WriteMessage(*channel_.socket, request, deadline);
-  std::string answer = ReadMessage(*channel_.socket, kMaxMessageBytes, deadline);
+  WriteMessage(*channel_.socket, request, Clock::now() + patience);
+  std::string answer = ReadLongMessage(*channel_.socket, patience);
   if (answer.size() < kTrailerBytes) Fail(Code::kProtocolError, "an answer was cut short");
   const size_t summed = answer.size() - sizeof(uint64_t);
   if (Checksum(std::string_view(answer).substr(0, summed)) != Load<uint64_t>(&answer[summed])) {

@@ -31,6 +31,9 @@ struct Channel {
 // These block, and throw as the socket does.
 void WriteMessage(tls::Socket& socket, std::string_view message, Deadline deadline);
 std::string ReadMessage(tls::Socket& socket, size_t limit_bytes, Deadline deadline);
+// Likewise, but the link may be slow: `patience` is for each few kilobytes.
+void WriteLongMessage(tls::Socket& socket, std::string_view message, Clock::duration patience);
+std::string ReadLongMessage(tls::Socket& socket, Clock::duration patience);
 
 // The length that `bytes` begin with. Throws Code::kProtocolError if it is over the limit.
 size_t MessageLength(const char* bytes, size_t limit_bytes);

@@ -47,6 +47,7 @@ void Relay::Receive(const MemberId& from, const raft::Payload& frame) {
   } else if (topic == Topic::kForwarded) {
     const MemberId sender(reader.Bytes());
     const auto inner = reader.Fixed<Topic>();
+    routes_.OnForwarded(sender, from);
     receiver_(sender, inner, frame.Share(reader.rest()));
   } else {
     receiver_(from, topic, frame.Share(reader.rest()));

@@ -32,6 +32,7 @@ class Relay {
 
   void SetMembers(const std::vector<raft::ConfigMember>& members) { routes_.SetMembers(members); }
   void Tick();
+  raft::BrokenLinks BrokenLinks() const { return routes_.Broken(); }
 
   // As Transport::Send.
   template <class Encode>

@@ -8,14 +8,19 @@ from job_tools import Invoices
 from migrations.test_migration_in_place import FREE_BYTES, serves
 from own_disk import own_disk
 from pymongo import ReplaceOne
+from refusals import refused
 from replica_tools import SHORT_RETENTION, outrun_retention, preload, reconfigure
+
+
+def make_tight(member):
+    preload(member, "small_disk")
+    member.env |= {"DISK_DIR": str(member.dir / "none"), "DISK_BYTES": str(FREE_BYTES)}
 
 
 def tight_set(make_set, **options):
     members = make_set(3, start=False, **options)
     for member in members.members:
-        preload(member, "small_disk")
-        member.env |= {"DISK_DIR": str(member.dir / "none"), "DISK_BYTES": str(FREE_BYTES)}
+        make_tight(member)
     return members.start()
 
 
@@ -51,12 +56,30 @@ def test_no_turn_begins_that_would_leave_the_leader_without_a_successor(make_set
     wait_until(lambda: all(invoices.format_on(member) == 2 for member in electable), "the rest")
 
 
-def test_a_paused_turn_ends_if_no_other_member_may_lead(make_set):
+def test_the_leader_keeps_a_successor_during_a_turn(make_set):
     members = tight_set(make_set)
     invoices, _, leader, whole = pause_a_turn(members)
-    wait_until(lambda: reconfigure(members, members.members, {whole: {"priority": 0}}))
-    wait_until(lambda: whole.client.admin.command("hello").get("passive"))
+    with refused(naming="two others must be able to lead"):
+        reconfigure(members, members.members, {whole: {"priority": 0}})
     leader.kill()
+    invoices.write_batch()
+    assert members.leader() is whole
+
+
+def test_a_paused_turn_ends_if_no_other_member_may_lead(make_set):
+    members = make_set(5, start=False)
+    aside, *electable = members.members[:3]
+    make_tight(aside)
+    members.start()
+    passive = {member: {"priority": 0} for member in members.members[3:]}
+    wait_until(lambda: reconfigure(members, members.members, passive))
+    wait_until(lambda: members.leader() not in passive, "a leader that stays")
+    invoices = Invoices(members, count=3000)
+    job = invoices.migrate(2, rate=5)
+    await_release([aside], job)
+    job.control("pause")
+    job.wait(aside, lambda state: state.get("note") == "paused", "the pause")
+    members.kill_together(electable)
     invoices.write_batch()
     invoices.check()
 

@@ -1,9 +1,11 @@
 """A member returns from a history that the set has given up, and whose terms it has used again."""
 
+import shutil
+
 import pytest
 from harness import underway, wait_until
 from job_tools import make_leader
-from replica_tools import reconfigure
+from replica_tools import await_note, reconfigure
 
 
 def write(members, tag, count):
@@ -47,3 +49,35 @@ def test_a_survivor_of_an_earlier_force_is_added_after_a_second(make_set, undone
     saved = a.dir / "damaged" / "left-out.other-history"
     underway("restore", saved, "--dir", reader.members[0].dir)
     assert tags(reader.start().members[0]) == {"first": 5, "undone": undone}
+
+
+def test_a_disk_of_an_undone_history_brings_nothing_back(make_set, tmp_path):
+    members = make_set(3)
+    first = members.members[0]
+
+    def reboot(disks):
+        """Each of `disks` is a pair of directories, and the first replaces the second."""
+        members.kill_all()
+        for member in members.members:
+            member.clear_mark()
+        for source, target in disks:
+            shutil.rmtree(target, ignore_errors=True)
+            shutil.copytree(source, target)
+        for member in members.members:
+            member.start()
+
+    old = [(member.dir, tmp_path / f"old-{member.port}") for member in members.members]
+    reboot(old)
+    members.wait_until_healthy()
+    members.new_client().shop.notes.insert_one({"_id": "undone"})
+    for member in members.members * 3:  # For a later term than the other history reaches.
+        make_leader(members, member)
+    reboot([(first.dir, tmp_path / "newer"), *((saved, own) for own, saved in old)])
+    members.wait_until_healthy()
+    members.new_client().shop.notes.insert_one({"_id": "kept"})
+    reboot([(tmp_path / "newer", first.dir)])
+    await_note(first, "two histories")
+    assert not any(member.role() for member in members.members)
+    first.kill()
+    first.wipe()
+    assert members.start().new_client().shop.notes.distinct("_id") == ["kept"]

@@ -354,5 +354,14 @@ TEST_F(WriterTest, AFullDiskOnlyDelays) {
   EXPECT_EQ(Terms().size(), 3);
 }
 
+TEST_F(LogTest, ReadsAnOpeningOfAnyLength) {
+  const raft::LogBase base{.config = {.version = 1, .members = {{std::string(1 << 20, 'a')}}}};
+  log_->Reset(kNonce, base);
+  Fill(3);
+  Reopen();
+  EXPECT_TRUE(log_->index().config() == base.config);
+  EXPECT_EQ(Terms().size(), 3);
+}
+
 }  // namespace
 }  // namespace underway::log

@@ -436,5 +436,38 @@ TEST(Health, AFollowerWithAFullLogTakesEntriesOnlyWhileTheSetNeedsIt) {
   EXPECT_EQ(set.node('a').term(), term);
 }
 
+TEST(Health, AStuckLeaderYieldsThroughAVoterWithPriorityZero) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Cluster set({}, seed);
+    set.Found("abc");
+    set.Tick(10);
+    set.node('a').ChangeMembership({MembershipChange::Kind::kPlace, {}, {{"c", {.priority = 0}}}});
+    set.Tick(10);
+    LoseEntriesFrom(set, "a", "b");
+    set.Write('a', "x");
+    LoseEntriesFrom(set, "a");
+    set.Write('a', "lost");
+    set.Tick(kFiveSeconds);
+    ASSERT_TRUE(Commits(set, "b")) << seed;
+    EXPECT_EQ(set.Data('b'), "xw");
+  }
+}
+
+TEST(Health, AHandoverOutlastsASlowCommit) {
+  Cluster set;
+  set.Found("abc");
+  set.Tick(10);
+  for (const char name : {'a', 'b', 'c'}) set[name].disk_stalled = true;
+  set.Write('a', "x");
+  set.node('a').OnStoreState({.aside = true});
+  for (int tick = 0; tick < 36; ++tick) {
+    set.Tick();
+    ASSERT_FALSE(set.node('a').accepts_proposals()) << tick;
+  }
+  for (const char name : {'a', 'b', 'c'}) set[name].disk_stalled = false;
+  set.Tick(5);
+  EXPECT_TRUE(Commits(set, "bc"));
+}
+
 }  // namespace
 }  // namespace underway::raft

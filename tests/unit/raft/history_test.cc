@@ -103,6 +103,7 @@ TEST(HistoryId, AMemberOfAnUndoneHistoryWithTheSameTermsMatchesNothingAndCopies)
       }
       ASSERT_TRUE(set['a'].snapshot);
       EXPECT_EQ(set.node('b').status().members.back().match, Position());
+      EXPECT_EQ(set.node('b').CountApplied(Position(1)), 1);
       EXPECT_FALSE(set.node('a').readable());
       set.Install('a', 'b');
       set.Tick(20);
@@ -184,6 +185,51 @@ TEST(HistoryId, ADiskOfAnUndoneHistoryCountsNoVerifiedVote) {
   set['a'].abstains = set['b'].abstains = true;
   set.Tick(Cluster::kPatienceTicks);
   EXPECT_NE(set.node('c').role(), Role::kLeader);
+}
+
+// Returns a disk of a history that reached a later term than the one which the set goes on with.
+TestDisk GoBackToOldDisks(Cluster& set, bool trimmed) {
+  set.Found("abc");
+  set.Tick(10);
+  const TestDisk before = set['a'].disk;
+  for (const auto& [from, to] : {std::pair('a', "b"), std::pair('b', "c"), std::pair('c', "a")}) {
+    for (int i = 0; i < 10; ++i) set.Write(from, "undone");
+    set.node(from).TransferLeadership(to);
+    set.Tick(10);
+  }
+  if (trimmed) set.Compact('c');
+  TestDisk undone = set['c'].disk;
+  for (const char name : {'a', 'b', 'c'}) set.RestartWith(name, before);
+  set.Elect('a');
+  set.Tick(10);
+  set.Write('a', "kept");
+  return undone;
+}
+
+TEST(HistoryId, TwoHistoriesWaitForAnOperatorAfterEveryMemberReboots) {
+  Cluster set;
+  set.RestartWith('c', GoBackToOldDisks(set, /*trimmed=*/false));
+  set.Start("ab");
+  set.Tick(Cluster::kPatienceTicks);
+  EXPECT_EQ(set.LeaderAmong("abc"), 0);
+  EXPECT_EQ(set.node('c').status().wait.reason, Wait::Reason::kOtherHistory);
+  EXPECT_EQ(set.node('c').status().wait.members, Names("ab"));
+  set.RestartWith('c', {});
+  set.Tick(Cluster::kPatienceTicks);
+  EXPECT_EQ(set.Data('c'), "kept");
+}
+
+TEST(HistoryId, ALogThatCannotBeComparedLeavesTheLeadToAVerifiedMajority) {
+  Cluster set;
+  set.RestartWith('c', GoBackToOldDisks(set, /*trimmed=*/true));
+  for (const char name : {'a', 'b'}) {
+    set.RestartUnderMark(name);
+    set[name].abstains = true;
+  }
+  set.Tick(Cluster::kPatienceTicks);
+  EXPECT_NE(set.node('c').role(), Role::kLeader);
+  set.Elect('b');
+  EXPECT_EQ(set.Data('b'), "kept");
 }
 
 TEST(HistoryId, ForcesFromBeforeSetVersion7AreToldApart) {

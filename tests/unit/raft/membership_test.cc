@@ -356,5 +356,16 @@ TEST(Force, AMemberThatCommittedWhatTheSetLostIsReplacedByACopy) {
   EXPECT_EQ(set.Data('b'), "xy");
 }
 
+TEST(Membership, ALeaderThatLosesItsVoteGivesNotice) {
+  Cluster set({.notice_ticks = 20});
+  set.Found("abc");
+  set.Tick(10);
+  ASSERT_EQ(Change(set, 'a', Kind::kAddLearner, 'a'), "");
+  EXPECT_TRUE(set.node('a').in_notice() && set.node('a').accepts_proposals());
+  set.node('a').EndNotice();
+  set.Tick(10);
+  EXPECT_NE(set.LeaderAmong("bc"), 0);
+}
+
 }  // namespace
 }  // namespace underway::raft

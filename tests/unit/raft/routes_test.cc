@@ -79,5 +79,19 @@ TEST_F(RoutesTest, AMemberThatStopsAndStartsNeedsNoBridge) {
   }
 }
 
+TEST_F(RoutesTest, EveryMemberKnowsWhichLinksAreBroken) {
+  EXPECT_TRUE(routes_.at("a").Broken().empty());
+  cuts_ = {"db"};
+  Tick(Limits().election_ticks);
+  for (const auto& [name, routes] : routes_) EXPECT_EQ(routes.Broken(), (BrokenLinks{{"b", "d"}}));
+}
+
+TEST_F(RoutesTest, AnUnknownMemberIsAnsweredTheWayThatItsMessagesCome) {
+  routes_.at("a").OnForwarded("e", "c");
+  EXPECT_EQ(Bridge("a", "e"), "c");
+  Tick(Limits().election_ticks);
+  EXPECT_EQ(Bridge("a", "e"), "");
+}
+
 }  // namespace
 }  // namespace underway::raft
