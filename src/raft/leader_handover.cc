@@ -248,9 +248,19 @@ void Leader::ContinueHandover() {
       handover.stuck && std::ranges::any_of(voters_, [this](const Peer* voter) {
         return CanLead(*voter) && FitnessOf(*voter).electable;
       });
+  // That one gives the others time to catch up, before it returns the lead to the one that was
+  // stuck.
+  const bool onward =
+      !serves_ && node_.now < elected_at_ + node_.limits().election_ticks &&
+      std::ranges::any_of(
+          voters_,
+          [this](const Peer* voter) {
+            return FitnessOf(*voter).electable && voter->id() != node_.asked_to_lead_by;
+          });
   const Peer* best = nullptr;
   for (const Peer& peer : peers_) {
     if (!CanLead(peer) || !(through_any || FitnessOf(peer).electable)) continue;
+    if (onward && peer.id() == node_.asked_to_lead_by) continue;
     if (!choosy && peer.progress().match.any < needed) continue;
     if (handover.only_upward && !AdvantageOf(peer)) continue;
     if (!handover.target.empty() && peer.id() != handover.target) continue;

@@ -240,6 +240,7 @@ class Node::Machine {
     if (!follower) {
       follower.emplace(state, health_monitor, from);
       state.vain_asks.erase(from);
+      state.asked_to_lead_by.clear();
     }
     leader_heard_at_ = state.now;
     leader_closed_ = false;
@@ -266,6 +267,7 @@ class Node::Machine {
                      if (outdated.nonce == state.nonce) RenewNonce();
                    },
                    [&](TimeoutNow&) {
+                     state.asked_to_lead_by = from;
                      election.StandNow();
                      if (election.role() == Role::kCandidate) follower.reset();
                    },

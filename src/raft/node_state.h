@@ -122,7 +122,8 @@ struct NodeState {
   StoreState store;
   Backoff backoff;
   std::map<MemberId, VainAsks> vain_asks;
-  uint64_t steady_from = 0;  // It has been a healthy follower since then. It may be in the future.
+  MemberId asked_to_lead_by;  // Until it follows another leader.
+  uint64_t steady_from = 0;   // It has been a healthy follower since then. It may be in the future.
 
   uint64_t now = 1;  // In ticks. Zero means never.
   uint64_t wall_seconds = 0;

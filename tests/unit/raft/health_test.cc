@@ -447,7 +447,11 @@ TEST(Health, AStuckLeaderYieldsThroughAVoterWithPriorityZero) {
     set.Write('a', "x");
     LoseEntriesFrom(set, "a");
     set.Write('a', "lost");
-    set.Tick(kFiveSeconds);
+    set.Tick(kLimits.stall_ticks - 2);
+    set['b'].disk_stalled = true;  // The old leader is thus the first to catch up.
+    set.Tick(8);
+    set['b'].disk_stalled = false;
+    set.Tick(10);
     ASSERT_TRUE(Commits(set, "b")) << seed;
     EXPECT_EQ(set.Data('b'), "xw");
   }
