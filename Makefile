@@ -40,7 +40,8 @@ mongodb:
 	@tools/mongodb-env.sh
 
 older-release:
-	@tools/older-release.sh >/dev/null
+	@tools/older-release.sh 0.5.2 >/dev/null
+	@tools/older-release.sh 0.6.0 >/dev/null
 
 # Installs all that the checks need, so that they can then run side by side.
 setup: python mongodb

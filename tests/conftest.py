@@ -68,13 +68,22 @@ def make_mirror(tmp_path):
         mirror.close()
 
 
+def binary_of(release):
+    script = ROOT / "tools" / "older-release.sh"
+    result = subprocess.run([script, release], capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    return result.stdout.strip() or pytest.skip(result.stderr.strip())
+
+
 @pytest.fixture(scope="module")
 def older():
     """The binary of the release that a rolling upgrade starts from."""
-    script = ROOT / "tools" / "older-release.sh"
-    result = subprocess.run([script], capture_output=True, text=True)
-    assert result.returncode == 0, result.stderr
-    return result.stdout.strip() or pytest.skip(result.stderr.strip())
+    return binary_of("0.5.2")
+
+
+@pytest.fixture(scope="module")
+def release_0_6_0():
+    return binary_of("0.6.0")
 
 
 @pytest.hookimpl(trylast=True)

@@ -1,11 +1,15 @@
 #!/usr/bin/env bash
-# Prints the path of the release that a rolling upgrade starts from. It is built from the history,
+# Prints the path of an earlier release, by default 0.5.2. It is built from the history,
 # once for each machine. If that is not possible, this says why and prints no path.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-release=0.5.2
-commit=287907e4903843616139c09f7e014afab729ed81
+release=${1:-0.5.2}
+declare -A commits=(
+  [0.5.2]=287907e4903843616139c09f7e014afab729ed81
+  [0.6.0]=35523cbcf65242ef247b22bcef1d69edcb42956b
+)
+commit=${commits[$release]}
 cache=${XDG_CACHE_HOME:-$HOME/.cache}/underway
 binary=$cache/$commit/underway
 

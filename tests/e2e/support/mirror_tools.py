@@ -28,9 +28,10 @@ class Mirror:
         self.ends = ["--from", self.source_uri, "--to", self.target_uri]
         self.flags = list(flags)
         self.processes = []
+        self.binary = BINARY  # Of `run`.
 
     def start(self, *flags):
-        command = [BINARY, "mirror", "run", *self.ends, *self.flags, *map(str, flags)]
+        command = [self.binary, "mirror", "run", *self.ends, *self.flags, *map(str, flags)]
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(
                 ["setpriv", "--pdeathsig", "KILL", *command], stdout=log, stderr=log
