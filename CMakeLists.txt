@@ -106,7 +106,7 @@ file(GLOB assets src/web/assets/*)
 set_source_files_properties(src/web/dashboard.cc PROPERTIES OBJECT_DEPENDS "${assets}"
                             COMPILE_DEFINITIONS ASSETS_DIRECTORY="${CMAKE_SOURCE_DIR}/src/web/assets")
 module(bench client)
-module(mirror client)
+module(mirror client index)
 module(cli archive command web mirror bench)
 
 add_executable(underway src/cli/main.cc)

@@ -68,7 +68,8 @@ void DeleteCopy(Link& target, const Control& control, const Contents& contents) 
   for (const Pair& pair : contents.pairs)
     copies.insert(CurrentUuid(target.set(), listing, pair.target_uuid));
   for (const auto& [name, listed] : listing) {
-    if (copies.contains(listed.uuid) || listed.is_view) target.Drop(Namespace::Parse(name));
+    if (copies.contains(listed.uuid) || (listed.is_view && IsOwnView(contents, name)))
+      target.Drop(Namespace::Parse(name));
   }
   DropUsers(target, contents.users);
 }

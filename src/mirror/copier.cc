@@ -7,6 +7,7 @@
 
 #include "bson/json.h"
 #include "bson/key.h"
+#include "collation/collator.h"
 
 namespace underway::mirror {
 namespace {
@@ -22,6 +23,17 @@ constexpr size_t kMaxSuspects = 100'000;  // Of one kind in one collection.
 constexpr size_t kMaxSavedIds = 500;
 // A key's former holder may be written in the same round as the second attempt.
 constexpr int kStrikes = 3;
+// Both leave time for a collection's definitions to be matched.
+constexpr int kLeastFailedRounds = 5;
+constexpr auto kLeastFailedTime = std::chrono::seconds(3);
+
+// Spellings that a collation takes for equal are neighbours.
+std::multimap<std::string, const Ids::value_type*> InCollatedOrder(
+    const Ids& ids, const collation::Collator* collator) {
+  std::multimap<std::string, const Ids::value_type*> sorted;
+  for (const Ids::value_type& id : ids) sorted.emplace(collation::Key(id.second, collator), &id);
+  return sorted;
+}
 
 }  // namespace
 
@@ -31,14 +43,19 @@ struct Copier::Task {
   Action action;
   std::vector<const Ids::value_type*> ids;
   Range* range = nullptr;
+  Range rest;         // What is left of it, or no bounds if nothing is.
+  int64_t count = 0;  // Of the documents that it has passed.
 };
 
-Copier::Copier(const Set& source, const Set& target, const Control& control,
-               std::vector<Pair> pairs, uint64_t time, int64_t docs_per_second,
-               const std::stop_token& stop)
-    : where_(control.scope.where), throttle_(docs_per_second), time_(time) {
+Copier::Copier(Witness& source, Witness& target, const Control& control, std::vector<Pair> pairs,
+               uint64_t time, int64_t docs_per_second, const std::stop_token& stop)
+    : source_(source),
+      target_(target),
+      where_(control.scope.where),
+      throttle_(docs_per_second),
+      time_(time) {
   for (size_t i = 0; i < kWorkers; ++i)
-    workers_.push_back({Link(source, stop), Link(target, stop)});
+    workers_.push_back({Link(source.set(), stop), Link(target.set(), stop)});
   pool_.ParallelFor(kWorkers, [&](size_t i) {
     Authorize(workers_[i].target, control);
     TakeSession(workers_[i].target, control, i);
@@ -48,6 +65,7 @@ Copier::Copier(const Set& source, const Set& target, const Control& control,
     for (const bson::Document& id : std::exchange(pair.unwritten, {}))
       mirror::Add(collection.to_copy, id["_id"]);
     collection.pair = std::move(pair);
+    if (HoldAll(collection.pair.uncopied)) Restart(collection);
   }
 }
 
@@ -56,13 +74,18 @@ std::vector<Pair> Copier::Pairs() const {
   size_t ids = 0;
   for (const auto& [uuid, collection] : collections_) {
     Pair& pair = pairs.emplace_back(collection.pair);
-    if (ids + collection.refused.size() > kMaxSavedIds) {
+    const size_t unwritten =
+        collection.failure ? collection.to_copy.size() : collection.refused.size();
+    // The ranges of all the collections that wait for their turn would not fit in one record.
+    if (ids + unwritten > kMaxSavedIds || HoldAll(pair.uncopied)) {
       pair.uncopied = CutAt({});
       continue;
     }
-    ids += collection.refused.size();
-    for (const auto& [key, suspect] : collection.refused)
-      pair.unwritten.push_back(IdDocument(suspect.id));
+    ids += unwritten;
+    for (const auto& [key, id] : collection.to_copy) {
+      if (collection.failure || collection.refused.contains(key))
+        pair.unwritten.push_back(IdDocument(id));
+    }
   }
   return pairs;
 }
@@ -77,15 +100,19 @@ void Copier::SetPairs(const std::vector<Pair>& pairs) {
   collections_ = std::move(next);
 }
 
+std::vector<Range> Copier::Cut(Pair& pair) try {
+  return Survey(workers_.front().source, pair, where_);
+} catch (const Error&) {
+  return CutAt({});  // Any ranges will do, and their work meets an error that lasts.
+}
+
 void Copier::Restart(Collection& collection) {
   lister_.reset();
   Pair& pair = collection.pair;
   pair.copied = collection.compared = 0;
-  try {
-    pair.uncopied = Survey(workers_.front().source, pair, where_);
-  } catch (const Error&) {
-    pair.uncopied = CutAt({});  // Any ranges will do, and the copy meets an error that lasts.
-  }
+  collection.overflowed_at = 0;
+  collection.differing.clear();
+  pair.uncopied = Cut(pair);
   if (comparing_) collection.uncompared = pair.uncopied;
 }
 
@@ -97,14 +124,31 @@ void Copier::Add(Changes changes) {
     const auto found = collections_.find(Hex(uuid));
     if (found == collections_.end()) continue;
     Collection& collection = found->second;
-    if (changed.redefined) collection.indexes = IndexState::kStale;
-    if (changed.changed_database) Restart(collection);
+    if (changed.redefined) {
+      collection.indexes = IndexState::kStale;
+      collection.index_failures = 0;
+      if (collection.failure) collection.failure->rounds = 0;
+    }
+    if (changed.replaced) Restart(collection);
     for (const auto& [key, id] : changed.ids) {
       collection.refused.erase(key);
-      collection.differing.erase(key);
+      if (!collection.differing.empty())
+        collection.differing.erase(collation::Key(id, collection.pair.collator));
     }
     changed.ids.merge(collection.to_copy);
     collection.to_copy = std::move(changed.ids);
+  }
+}
+
+void Copier::AddTouched(Changes changes) {
+  std::map<std::string, Changes::OfCollection> by_uuid;
+  for (auto& [uuid, changed] : changes.collections) by_uuid[Hex(uuid)] = std::move(changed);
+  for (auto& [uuid, collection] : collections_) {
+    const auto found = by_uuid.find(collection.pair.target_uuid);
+    if (found == by_uuid.end()) continue;
+    if (found->second.redefined) collection.indexes = IndexState::kStale;
+    if (found->second.replaced) Restart(collection);
+    collection.touched.merge(found->second.ids);
   }
 }
 
@@ -122,38 +166,55 @@ void Copier::SetComparing(bool on) {
   comparing_ = on;
   differences_ = 0;
   for (auto& [uuid, collection] : collections_) {
-    collection.uncompared =
-        on ? Survey(workers_.front().source, collection.pair, where_) : std::vector<Range>();
+    collection.uncompared = on ? Cut(collection.pair) : std::vector<Range>();
     collection.compared = 0;
+    collection.touched.clear();
   }
 }
 
-void Copier::ListIds() try {
-  const size_t portion = throttle_.Portion(kMaxTaskIds);
+// Call it while it handles an Error. It throws again unless that concerns only this collection.
+void Copier::NoteError(Collection& collection) try { throw; } catch (const Halt&) {
+  throw;
+} catch (const Error& error) {
+  if (client::MayRetry(error) || error.code() == Code::kInterrupted) throw;
+  const std::lock_guard lock(mutex_);
+  collection.error = error;
+}
+
+void Copier::ListIds() {
   const Deadline deadline = Clock::now() + kScanTime;
   size_t listed = 0;
   for (auto& [uuid, collection] : collections_) {
-    if (CopiesRanges(collection)) continue;
-    Pair& pair = collection.pair;
-    const bool copies = !pair.uncopied.empty();
-    std::vector<Range>& ranges = copies ? pair.uncopied : collection.uncompared;
-    Ids& ids = copies ? collection.to_copy : collection.to_compare;
-    while (!ranges.empty()) {
-      if (listed >= kWorkers * kMaxTaskIds || !throttle_.Await(deadline)) return;
-      if (std::exchange(listed_, uuid) != uuid || !lister_)
-        lister_.emplace(workers_.front().source, workers_.front().target, pair, where_, time_);
-      const size_t before = ids.size();
-      if (!lister_->Next(portion, ids, copies ? pair.copied : collection.compared)) {
-        ranges.clear();
-        lister_.reset();
-      }
-      throttle_.Charge(ids.size() - before);
-      listed += ids.size() - before;
+    if (CopiesRanges(collection) || collection.overflowed_at != 0) continue;
+    try {
+      if (!ListIds(collection, deadline, listed)) return;
+    } catch (const Error&) {
+      lister_.reset();
+      NoteError(collection);
     }
   }
-} catch (const Error&) {
-  lister_.reset();
-  throw;
+}
+
+// Returns whether it has listed all of them.
+bool Copier::ListIds(Collection& collection, Deadline deadline, size_t& listed) {
+  const size_t portion = throttle_.Portion(kMaxTaskIds);
+  Pair& pair = collection.pair;
+  const bool copies = !pair.uncopied.empty();
+  std::vector<Range>& ranges = copies ? pair.uncopied : collection.uncompared;
+  Ids& ids = copies ? collection.to_copy : collection.to_compare;
+  while (!ranges.empty()) {
+    if (listed >= kWorkers * kMaxTaskIds || !throttle_.Await(deadline)) return false;
+    if (std::exchange(listed_, pair.source_uuid) != pair.source_uuid || !lister_)
+      lister_.emplace(workers_.front().source, workers_.front().target, pair, where_, time_);
+    const size_t before = ids.size();
+    if (!lister_->Next(portion, ids, copies ? pair.copied : collection.compared)) {
+      ranges.clear();
+      lister_.reset();
+    }
+    throttle_.Charge(ids.size() - before);
+    listed += ids.size() - before;
+  }
+  return true;
 }
 
 std::deque<Copier::Task> Copier::MakeTasks() {
@@ -161,51 +222,88 @@ std::deque<Copier::Task> Copier::MakeTasks() {
   const auto add_ids = [&](Collection& collection, Action action, const Ids& ids) {
     const size_t most = std::clamp(ids.size() / kWorkers + 1, kLeastTaskIds, kMaxTaskIds);
     size_t bytes = kMaxTaskIdBytes;
-    for (const Ids::value_type& id : ids) {
-      if (bytes >= kMaxTaskIdBytes || tasks.back().ids.size() == most) {
+    std::string_view last;
+    // One worker gets all the spellings of an `_id`.
+    const auto add = [&](std::string_view key, const Ids::value_type& id) {
+      if (std::exchange(last, key) != key &&
+          (bytes >= kMaxTaskIdBytes || tasks.back().ids.size() >= most)) {
         tasks.push_back({collection, action});
         bytes = 0;
       }
       tasks.back().ids.push_back(&id);
       bytes += id.first.size();
+    };
+    if (collection.pair.collator == nullptr) {
+      for (const Ids::value_type& id : ids) add(id.first, id);
+    } else {
+      for (const auto& [key, id] : InCollatedOrder(ids, collection.pair.collator)) add(key, *id);
     }
   };
   for (auto& [uuid, collection] : collections_) {
-    if (CopiesRanges(collection)) {
+    if (CopiesRanges(collection) && collection.overflowed_at == 0) {
       for (const Range& range : collection.pair.uncopied) EraseWithin(collection.to_copy, range);
     }
+    if (!collection.pair.uncopied.empty())
+      collection.touched.clear();  // All is yet to be compared.
     add_ids(collection, comparing_ ? Action::kCopyAndReadBack : Action::kCopy, collection.to_copy);
     add_ids(collection, Action::kCompare, collection.to_compare);
+    add_ids(collection, Action::kCompare, collection.touched);
   }
   const size_t most = tasks.size() + kMaxRangeTasks;
   for (auto& [uuid, collection] : collections_) {
-    if (!CopiesRanges(collection)) continue;
+    if (!CopiesRanges(collection) || collection.overflowed_at != 0) continue;
     const bool copies = !collection.pair.uncopied.empty();
     if (!copies && collection.differing.size() > kMaxSuspects) continue;
     for (Range& range : copies ? collection.pair.uncopied : collection.uncompared) {
       if (tasks.size() == most) return tasks;
-      tasks.push_back({collection, copies ? Action::kCopy : Action::kCompare, {}, &range});
+      tasks.push_back({collection, copies ? Action::kCopy : Action::kCompare, {}, &range, range});
     }
   }
   return tasks;
 }
 
-// Leaves a range that is done without bounds.
-void Copier::Work(Worker& worker, Task& task, Deadline deadline) {
+void Copier::Work(Worker& worker, Task& task, Deadline deadline) try {
   Collection& collection = task.collection;
   std::vector<Finding> findings;
-  int64_t count = 0;
   Documents documents(worker.source, worker.target, collection.pair, where_, time_, findings);
   const absl::Cleanup report = [&] {
     const std::lock_guard lock(mutex_);
     std::ranges::move(findings, std::back_inserter(collection.findings));
-    (task.action == Action::kCompare ? collection.compared : collection.pair.copied) += count;
     read_time_ = std::max(read_time_, documents.read_time());
   };
   if (task.range == nullptr) {
     documents.Take(task.action, task.ids);
-  } else if (documents.Take(task.action, *task.range, throttle_, deadline, count)) {
-    *task.range = {};
+  } else if (documents.Take(task.action, task.rest, throttle_, deadline, task.count)) {
+    task.rest = {};
+  }
+} catch (const Error&) {
+  NoteError(task.collection);
+  if (worker.target.in_doubt()) Fence(worker.target);
+}
+
+// No range moves until both sets have vouched for the work.
+void Copier::RunTasks(std::deque<Task>& tasks) {
+  const std::pair<Witness&, int64_t> marks[] = {{source_, source_.Mark()},
+                                                {target_, target_.Mark()}};
+  std::atomic<size_t> next = 0;
+  pool_.ParallelFor(std::min(kWorkers, tasks.size()), [&](size_t worker) {
+    Deadline deadline = kNoDeadline;
+    for (size_t i = 0; Clock::now() < deadline && (i = next++) < tasks.size();) {
+      if (tasks[i].range != nullptr) deadline = std::min(deadline, Clock::now() + kScanTime);
+      Work(workers_[worker], tasks[i], deadline);
+    }
+  });
+  pool_.ParallelFor(std::size(marks), [&](size_t i) { marks[i].first.Confirm(marks[i].second); });
+  for (Task& task : tasks) {
+    Collection& collection = task.collection;
+    if (task.range == nullptr || collection.error) continue;
+    *task.range = std::move(task.rest);
+    (task.action == Action::kCompare ? collection.compared : collection.pair.copied) += task.count;
+  }
+  for (auto& [uuid, collection] : collections_) {
+    for (auto* ranges : {&collection.pair.uncopied, &collection.uncompared}) {
+      std::erase_if(*ranges, [](const Range& range) { return range.from.empty(); });
+    }
   }
 }
 
@@ -213,55 +311,77 @@ void Copier::Round() {
   for (Worker& worker : workers_) {
     if (worker.target.in_doubt()) Fence(worker.target);
   }
-  ListIds();
-  {
-    std::deque<Task> tasks = MakeTasks();
-    const absl::Cleanup drop_done_ranges = [this] {
-      for (auto& [uuid, collection] : collections_) {
-        for (auto* ranges : {&collection.pair.uncopied, &collection.uncompared}) {
-          std::erase_if(*ranges, [](const Range& range) { return range.from.empty(); });
-        }
-      }
-    };
-    std::atomic<size_t> next = 0;
-    pool_.ParallelFor(std::min(kWorkers, tasks.size()), [&](size_t worker) {
-      Deadline deadline = kNoDeadline;
-      for (size_t i = 0; Clock::now() < deadline && (i = next++) < tasks.size();) {
-        if (tasks[i].range != nullptr) deadline = std::min(deadline, Clock::now() + kScanTime);
-        Work(workers_[worker], tasks[i], deadline);
-      }
-    });
+  for (auto& [uuid, collection] : collections_) {
+    collection.findings.clear();
+    collection.error.reset();
+    if (collection.overflowed_at != 0 && passed_ > collection.overflowed_at) Restart(collection);
   }
+  ListIds();
+  if (std::deque<Task> tasks = MakeTasks(); !tasks.empty()) RunTasks(tasks);
   const bool complete = !copying();
-  for (auto& [uuid, collection] : collections_) Judge(collection, complete);
+  for (auto& [uuid, collection] : collections_) {
+    collection.error ? JudgeFailure(collection, *collection.error) : Judge(collection, complete);
+  }
+}
+
+// A collection that has lost its name waits only for the next listing.
+void Copier::JudgeFailure(Collection& collection, const Error& error) const {
+  if (!collection.failure || error.code() == Code::kCollectionUUIDMismatch) {
+    collection.failure = {error, Clock::now(), read_time_};
+  }
+  Failure& failure = *collection.failure;
+  failure.error = error;
+  if (++failure.rounds >= kLeastFailedRounds && Clock::now() - failure.since >= kLeastFailedTime &&
+      passed_ >= failure.time) {
+    throw Halt("cannot copy {}: {}", collection.pair.ns, error.what());
+  }
+}
+
+void Copier::JudgeRefusals(Collection& collection, bool complete) {
+  const auto before = std::exchange(collection.refused, {});
+  for (const Finding& finding : collection.findings) {
+    if (finding.kind != Finding::Kind::kRefused || collection.overflowed_at != 0) continue;
+    const std::string key = bson::Key(finding.id);
+    Suspect suspect = before.contains(key) ? before.at(key) : Suspect{finding.id, read_time_};
+    if (complete && collection.indexes == IndexState::kMatched && passed_ > suspect.time) {
+      suspect = {finding.id, read_time_, suspect.strikes + 1};
+    }
+    const bool overflows = collection.refused.size() > kMaxSuspects;
+    if (suspect.strikes == kStrikes || (overflows && ++collection.overflows == kStrikes)) {
+      throw Halt("the document {:.200} of {} conflicts with another that the target has: {}",
+                 bson::ToJson(finding.id), collection.pair.ns, finding.reason);
+    }
+    collection.refused[key] = std::move(suspect);
+    if (overflows) {
+      collection.refused.clear();
+      collection.overflowed_at = read_time_;
+      collection.pair.uncopied = CutAt({});
+    }
+  }
+  for (const auto& [key, suspect] : collection.refused) collection.to_copy[key] = suspect.id;
+  if (collection.refused.empty() && collection.pair.uncopied.empty()) collection.overflows = 0;
 }
 
 void Copier::Judge(Collection& collection, bool complete) {
-  const Ids copied = std::exchange(collection.to_copy, {});
-  const auto refused_before = std::exchange(collection.refused, {});
-  std::vector<Finding> findings = std::exchange(collection.findings, {});
+  const auto key_of = [&](bson::Value id) { return collation::Key(id, collection.pair.collator); };
+  const Ids written = std::exchange(collection.to_copy, {});
+  const Ids touched = std::exchange(collection.touched, {});
   collection.to_compare.clear();
-  std::ranges::sort(findings, {}, &Finding::kind);
-  for (Finding& finding : findings) {
+  collection.failure.reset();
+  JudgeRefusals(collection, complete);
+  if (collection.overflowed_at != 0) return;
+  std::set<std::string> copied;
+  if (!collection.findings.empty()) {
+    for (const auto& [key, id] : written) copied.insert(key_of(id));
+  }
+  for (const Finding& finding : collection.findings) {
     const std::string key = bson::Key(finding.id);
-    if (finding.kind == Finding::Kind::kRefused) {
-      Suspect suspect =
-          refused_before.contains(key) ? refused_before.at(key) : Suspect{finding.id, read_time_};
-      if (complete && collection.indexes == IndexState::kMatched && passed_ > suspect.time) {
-        suspect = {finding.id, read_time_, suspect.strikes + 1};
-      }
-      if (suspect.strikes == kStrikes || collection.refused.size() > kMaxSuspects) {
-        throw Halt("the document {:.200} of {} conflicts with another that the target has: {}",
-                   bson::ToJson(finding.id), collection.pair.ns, finding.reason);
-      }
-      collection.refused[key] = std::move(suspect);
-      collection.to_copy[key] = finding.id;
-    } else if (collection.refused.contains(key)) {
-      continue;
-    } else if (finding.kind == Finding::Kind::kAltered) {
+    if (collection.refused.contains(key)) continue;
+    if (finding.kind == Finding::Kind::kAltered) {
       NoteDifference(collection, finding.id);
-    } else if (!copied.contains(key)) {
-      collection.differing[key] = {finding.id, read_time_};
+    } else if (!copied.contains(key_of(finding.id))) {
+      collection.differing[key_of(finding.id)] = {
+          .id = finding.id, .time = read_time_, .touched = touched.contains(key)};
     }
   }
   std::erase_if(collection.differing, [&](const auto& item) {
@@ -289,14 +409,21 @@ bool Copier::scanning() const {
 }
 
 bool Copier::settled() const {
-  return !scanning() && std::ranges::all_of(collections_, [](const auto& each) {
-    return each.second.differing.empty();
+  const auto is_touched = [](const auto& each) { return each.second.touched; };
+  return !scanning() && !has_failure() && std::ranges::all_of(collections_, [&](const auto& each) {
+    return std::ranges::all_of(each.second.differing, is_touched);
   });
 }
 
-bool Copier::has_unwritten() const {
+bool Copier::has_suspects() const {
+  return std::ranges::any_of(collections_, [](const auto& each) {
+    return !each.second.refused.empty() || !each.second.differing.empty();
+  });
+}
+
+bool Copier::has_failure() const {
   return std::ranges::any_of(collections_,
-                             [](const auto& each) { return !each.second.refused.empty(); });
+                             [](const auto& each) { return each.second.failure.has_value(); });
 }
 
 }  // namespace underway::mirror

@@ -1,9 +1,9 @@
 // Brings the target's documents up to date, in rounds that its workers share. Not thread-safe.
 //
 // Invariant: after a round that succeeded, each document that has not changed since the last change
-// given is equal on both sides, or lies in an uncopied range, or is unwritten. Within a round only
-// one worker writes any `_id`, and every read is later than the changes given, so an old version
-// never replaces a newer one for good.
+// given is equal on both sides, or lies in an uncopied range, or is unwritten. That is also so of a
+// collection whose own work has failed. Within a round only one worker writes any `_id`, and every
+// read is later than the changes given, so an old version never replaces a newer one for good.
 #pragma once
 
 #include <deque>
@@ -15,6 +15,7 @@
 #include "base/pool.h"
 #include "mirror/documents.h"
 #include "mirror/feed.h"
+#include "mirror/witness.h"
 
 namespace underway::mirror {
 
@@ -29,7 +30,15 @@ class Copier {
   struct Suspect {
     bson::OwnedValue id;
     uint64_t time = 0;
-    int strikes = 0;  // How often it has stood.
+    int strikes = 0;       // How often it has stood.
+    bool touched = false;  // See Collection. Under steady writes there are always some.
+  };
+  // Of one collection's work, in rounds that follow one another.
+  struct Failure {
+    Error error;
+    Clock::time_point since;
+    uint64_t time = 0;  // A change of the source up to this time may explain it.
+    int rounds = 0;
   };
   struct Collection {
     Pair pair;
@@ -38,13 +47,21 @@ class Copier {
     int64_t compared = 0;
     Ids to_copy;
     Ids to_compare;
-    std::map<std::string, Suspect> refused;  // By bson::Key, like the next.
-    std::map<std::string, Suspect> differing;
-    std::vector<Finding> findings;  // Not yet judged.
+    Ids touched;                               // In the target, since the comparison began.
+    std::map<std::string, Suspect> refused;    // By bson::Key.
+    std::map<std::string, Suspect> differing;  // By collation::Key.
+    // With too many refusals to list, it is copied again once the changes have passed this time.
+    uint64_t overflowed_at = 0;
+    int overflows = 0;  // Since it was last whole.
+    std::optional<Failure> failure;
+    int index_failures = 0;  // In a row. They and the next are the Indexer's.
+    Deadline index_at;
+    std::vector<Finding> findings;  // Of this round, like the next.
+    std::optional<Error> error;
   };
 
-  // Takes over all sessions but the last.
-  Copier(const Set& source, const Set& target, const Control& control, std::vector<Pair> pairs,
+  // Takes over all sessions but the last. Borrows the witnesses.
+  Copier(Witness& source, Witness& target, const Control& control, std::vector<Pair> pairs,
          uint64_t time, int64_t docs_per_second, const std::stop_token& stop);
 
   // By their UUIDs in the source.
@@ -55,12 +72,15 @@ class Copier {
   void SetPairs(const std::vector<Pair>& pairs);
 
   void Add(Changes changes);
+  // Of the target, during a comparison.
+  void AddTouched(Changes changes);
   // For changes that were lost before `time`. Only what differs is written.
   void CopyAllAgain(uint64_t time);
   // Once it is on, all is compared afresh, and whatever is written is read back.
   void SetComparing(bool on);
 
-  // If it throws, the next round does its work again.
+  // If it throws, the next round does its work again. One collection's failure leaves only that
+  // one's work to do, and it throws Halt once that has lasted.
   void Round();
 
   bool copying() const;
@@ -68,7 +88,10 @@ class Copier {
   bool scanning() const;
   // Whether all is copied, and compared if it is to be.
   bool settled() const;
-  bool has_unwritten() const;
+  // Whether any document is unwritten, or differs and is not yet judged.
+  bool has_suspects() const;
+  // Whether a collection's work failed in the last round.
+  bool has_failure() const;
   // Those that no change explains, since the comparison began. Each is mended in the next round.
   int64_t differences() const { return differences_; }
   const std::string& first_difference() const { return first_difference_; }
@@ -85,13 +108,21 @@ class Copier {
   bool CopiesRanges(const Collection& collection) const {
     return where_.empty() && collection.pair.collator == nullptr;
   }
+  std::vector<Range> Cut(Pair& pair);
   void Restart(Collection& collection);
   void ListIds();
+  bool ListIds(Collection& collection, Deadline deadline, size_t& listed);
   std::deque<Task> MakeTasks();
   void Work(Worker& worker, Task& task, Deadline deadline);
+  void RunTasks(std::deque<Task>& tasks);
+  void NoteError(Collection& collection);
+  void JudgeFailure(Collection& collection, const Error& error) const;
+  void JudgeRefusals(Collection& collection, bool complete);
   void Judge(Collection& collection, bool complete);
   void NoteDifference(Collection& collection, bson::Value id);
 
+  Witness& source_;
+  Witness& target_;
   const bson::Document where_;
   Throttle throttle_;
   std::deque<Worker> workers_;

@@ -8,6 +8,7 @@
 #include "bson/fields.h"
 #include "bson/json.h"
 #include "collation/spec.h"
+#include "index/spec.h"
 
 namespace underway::mirror {
 namespace {
@@ -37,11 +38,20 @@ bool SameFields(View a, View b, std::initializer_list<std::string_view> names) {
                              [&](auto name) { return bson::Compare(a[name], b[name]) == 0; });
 }
 
+// Underway gives a filter the spelling that another index of the collection has for it.
+bool SameFilters(bson::Value a, bson::Value b) try {
+  return bson::Compare(a, b) == 0 || (a.is(bson::Type::kDocument) && b.is(bson::Type::kDocument) &&
+                                      index::SamePartialFilter(a.AsView(), b.AsView()));
+} catch (const Error&) {
+  return false;  // Only MongoDB can read one of them.
+}
+
 bool SameEntries(View a, View b) {
-  return IsTruthy(a["sparse"]) == IsTruthy(b["sparse"]) && CollatorOf(a) == CollatorOf(b) &&
-         SameFields(a, b,
-                    {"key", "partialFilterExpression", "weights", "default_language",
-                     "language_override", "wildcardProjection"});
+  return SameFilters(a["partialFilterExpression"], b["partialFilterExpression"]) &&
+         IsTruthy(a["sparse"]) == IsTruthy(b["sparse"]) && CollatorOf(a) == CollatorOf(b) &&
+         SameFields(
+             a, b,
+             {"key", "weights", "default_language", "language_override", "wildcardProjection"});
 }
 
 // Whether collMod can do the rest.
@@ -138,6 +148,15 @@ bool SameView(View a, View b) {
 }
 
 IndexSteps PlanIndexes(const Indexes& originals, const Indexes& copies, const IndexRules& rules) {
+  // Relaxed, it would be the same as another index, so it is built only at the end.
+  const auto has_twin = [&](View original) {
+    const auto same = [&](View other) { return SameEntries(other, original); };
+    return IsTruthy(original["unique"]) && std::ranges::count_if(originals, same) > 1;
+  };
+  const auto stays = [&](View copy, View original) {
+    return CanBecome(copy, original) &&
+           (rules.only_add || IsTruthy(copy["unique"]) || !has_twin(original));
+  };
   IndexSteps steps;
   for (const View copy : copies) {
     const auto expires_alike = [&](View original) {
@@ -147,7 +166,7 @@ IndexSteps PlanIndexes(const Indexes& originals, const Indexes& copies, const In
       steps.unequal.emplace(NameOf(copy));
     }
     if (!rules.only_add &&
-        std::ranges::none_of(originals, [&](View original) { return CanBecome(copy, original); })) {
+        std::ranges::none_of(originals, [&](View original) { return stays(copy, original); })) {
       steps.drop.emplace_back(NameOf(copy));
     }
   }
@@ -161,14 +180,10 @@ IndexSteps PlanIndexes(const Indexes& originals, const Indexes& copies, const In
     const bool exists = copy != copies.end();
     if (rules.shared || (rules.only_add && exists && !CanBecome(*copy, original))) {
       PlanShared(original, copies, steps);
-    } else if (exists && CanBecome(*copy, original)) {
+    } else if (exists && stays(*copy, original)) {
       AddModifications(original, *copy, rules, steps.modify);
-    } else {
-      // Relaxed, it would be the same as another index, so it is built only at the end.
-      const auto same = [&](View other) { return SameEntries(other, original); };
-      const bool has_twin =
-          IsTruthy(original["unique"]) && std::ranges::count_if(originals, same) > 1;
-      if (!has_twin || rules.enforce) steps.create.push_back(ToCreate(original, has_twin, rules));
+    } else if (!has_twin(original) || rules.enforce) {
+      steps.create.push_back(ToCreate(original, has_twin(original), rules));
     }
   }
   return steps;

@@ -138,12 +138,14 @@ void Documents::ReadCollated(Side& side, IdSpan ids, Visit visit) {
       find.Open("filter").Open("_id").OpenArray("$in");
       for (const auto& [key, place] : wanted) find.Push(versions[place].id);
       Page& page = pages.emplace_back(Read(side, find.Close().Close().Close()));
-      if (page.empty()) wanted.clear();
+      const size_t before = wanted.size();
       while (!page.empty()) {
         const Page::Row& row = page.Pop();
-        if (!wanted.contains(row.key)) FailUnequal(row.id);
+        // In the target, it is another document. See Delete.
+        if (!wanted.contains(row.key) && &side == &source_) FailUnequal(row.id);
         while (auto one = wanted.extract(row.key)) versions[one.mapped()].document = row.document;
       }
+      if (wanted.size() == before) wanted.clear();
     }
     if (!wanted.empty()) {
       count /= 2;
@@ -176,7 +178,9 @@ void Documents::Read(Side& side, IdSpan ids, Visit visit) {
 void Documents::Compare(IdSpan ids, std::span<const Version> versions, Finding::Kind kind) {
   Read(target_, ids, [&](size_t next, std::span<const Version> copies) {
     for (const Version& copy : copies) {
-      if (!Same(copy.document, versions[next++].document)) {
+      const bool is_spared =
+          !spared_.empty() && copy.document && spared_.contains(bson::Key((*copy.document)["_id"]));
+      if (!Same(copy.document, versions[next++].document) && !is_spared) {
         findings_.push_back({kind, bson::OwnedValue(copy.id)});
       }
     }
@@ -229,6 +233,40 @@ bool Documents::Take(Action action, Range& range, Throttle& throttle, Deadline d
   return false;
 }
 
+// The `_id`s that this side has, and takes for equal to those of the versions.
+std::vector<bson::OwnedValue> Documents::Spellings(Side& side, std::span<const Version> versions) {
+  bson::Builder find = FindIn(ns_, side.uuid, &side == &source_ ? time_ : 0, collator_);
+  find.Open("projection").Add("_id", 1).Close().Add("batchSize", versions.size() + 1);
+  find.Open("filter").Open("_id").OpenArray("$in");
+  for (const Version& version : versions) find.Push(version.id);
+  std::vector<bson::OwnedValue> ids;
+  side.link.ForEach(ns_.database, find.Close().Close().Close().Finish(),
+                    [&](bson::View row) { ids.emplace_back(row["_id"]); });
+  return ids;
+}
+
+// The servers' releases of ICU may differ, so the target's match for a collated `_id` may be
+// another document, which the source has too. That one stays.
+void Documents::Delete(std::span<const Version> versions, Refused refused) {
+  if (collator_ == nullptr || versions.empty()) return Send(Verb::kDelete, versions, refused);
+  Ids meant, held;
+  for (const Version& each : versions)
+    Add(meant, each.document ? (*each.document)["_id"] : each.id);
+  for (const bson::Value id : Spellings(target_, versions)) Add(held, id);
+  std::vector<Version> others, doomed;
+  for (const auto& [key, id] : held) {
+    if (!meant.contains(key)) others.push_back({id});
+  }
+  if (!others.empty()) {
+    for (const bson::Value id : Spellings(source_, others)) {
+      const std::string key = bson::Key(id);
+      if (!meant.contains(key) && held.erase(key) != 0) Add(spared_, id);
+    }
+  }
+  for (const auto& [key, id] : held) doomed.push_back({id});
+  Send(Verb::kDelete, doomed, refused);
+}
+
 // A document that cannot be replaced is deleted and inserted. That frees its unique keys for others
 // that wait for them, and MongoDB takes some names of fields only in an insert.
 void Documents::Write(std::span<const Version> versions) {
@@ -242,11 +280,16 @@ void Documents::Write(std::span<const Version> versions) {
            bson::ToJson(version.id), ns_.Full(), error.what());
     }
     findings_.push_back({Finding::Kind::kRefused, bson::OwnedValue(version.id), error.what()});
+    if (!spared_.empty()) {
+      findings_.back().reason +=
+          fmt::format(". The target may take its _id for {:.200}, which the source has too",
+                      bson::ToJson(spared_.begin()->second));
+    }
   };
-  Send(Verb::kDelete, gone, fail);
+  Delete(gone, fail);
   Send(Verb::kReplace, changed,
        [&](const Version& each, const Error&) { refused.push_back(each); });
-  Send(Verb::kDelete, refused, fail);
+  Delete(refused, fail);
   added.insert(added.end(), refused.begin(), refused.end());
   Send(Verb::kInsert, added, fail);
 }

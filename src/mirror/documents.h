@@ -66,10 +66,12 @@ class Documents {
   using Visit = absl::FunctionRef<void(size_t first, std::span<const Version>)>;
   void Read(Side& side, IdSpan ids, Visit visit);
   void ReadCollated(Side& side, IdSpan ids, Visit visit);
+  std::vector<bson::OwnedValue> Spellings(Side& side, std::span<const Version> versions);
   void Compare(IdSpan ids, std::span<const Version> versions, Finding::Kind kind);
 
   enum class Verb { kDelete, kInsert, kReplace };
   using Refused = absl::FunctionRef<void(const Version&, const Error&)>;
+  void Delete(std::span<const Version> versions, Refused refused);
   void Write(std::span<const Version> versions);
   void Send(Verb verb, std::span<const Version> versions, Refused refused);
 
@@ -80,6 +82,7 @@ class Documents {
   const collation::Collator* const collator_;
   const uint64_t time_;
   uint64_t read_time_ = 0;
+  Ids spared_;  // What Delete has left alone.
   std::vector<Finding>& findings_;
 };
 

@@ -1,6 +1,8 @@
 #include "mirror/feed.h"
 
-#include <charconv>
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 
 #include "base/pool.h"
 #include "bson/fields.h"
@@ -24,17 +26,6 @@ constexpr int64_t kLongestSilenceMs = 21'000;
 constexpr Code kCappedPositionLost{136};
 constexpr auto kRetryPause = std::chrono::milliseconds(50);
 
-// Both kinds of token begin with a tag and the cluster time, in hexadecimal.
-uint64_t TimeOf(bson::View token) {
-  const std::string_view text = ToString(Field(token, "_data"));
-  uint64_t time = 0;
-  if (text.size() < 18 || !text.starts_with("82") ||
-      std::from_chars(text.data() + 2, text.data() + 18, time, 16).ec != std::errc()) {
-    Fail(Code::kProtocolError, "the source's resume tokens are of an unknown kind");
-  }
-  return time;
-}
-
 bson::Document ShareStage(size_t lane, size_t lanes) {
   bson::Builder stage;
   stage.Open("$match").OpenArray("$or").PushOpen().Add("operationType", "invalidate").Close();
@@ -50,11 +41,26 @@ bool TidiesOutput(const Set& source, bson::View event) {
          source.IsUnfinishedOutput(ToString(Field(ToDocument(Field(event, "ns")), "coll")));
 }
 
+// MongoDB puts a database's name into a regular expression, without escaping all that it should. It
+// does the same with a $match, so a name such as firm{42} is picked from the whole set's changes.
+bool CanWatch(const Set& source, std::string_view database) {
+  return source.is_underway || std::ranges::all_of(database, [](unsigned char c) {
+           return absl::ascii_isalnum(c) || c == '_' || c == '-';
+         });
+}
+
+// `ns` is a field of an event.
+bool Covers(const Scope& scope, bson::View ns) {
+  return scope.Covers(fmt::format("{}.{}", ToString(Field(ns, "db")),
+                                  bson::Optional(ns, "coll", bson::ToString).value_or("")));
+}
+
 }  // namespace
 
 Feed::Feed(const Set& source, const Scope& scope, const Checkpoint& from)
     : source_(source),
-      database_(scope.database),
+      scope_(scope),
+      database_(CanWatch(source, scope.database) ? scope.database : ""),
       start_time_(from.time),
       lanes_(source.is_underway ? 1 : kMongoDbLanes),
       time_(from.time) {
@@ -127,7 +133,7 @@ void Feed::Follow(size_t lane, Link& source, const std::stop_token& stop) {
 void Feed::Keep(Lane& lane, const client::Cursor& cursor, const std::stop_token& stop) {
   const int64_t now_ms = WallMillis();
   const bson::View token = ToDocument(cursor["postBatchResumeToken"]);
-  const uint64_t passed = TimeOf(token);
+  const uint64_t passed = TokenTime(token);
   std::unique_lock lock(mutex_);
   if (!changed_.wait(lock, stop, [&] { return bytes_ < kMaxBytes || lane.passed == 0; })) return;
   Changes& changes = changes_ ? *changes_ : changes_.emplace();
@@ -141,15 +147,13 @@ void Feed::Keep(Lane& lane, const client::Cursor& cursor, const std::stop_token&
 }
 
 void Feed::Keep(Lane& lane, bson::View event, Changes& changes) {
-  const auto database = [&](std::string_view field) {
-    const auto ns = bson::Optional(event, field, bson::ToDocument);
-    return ns ? ToString(Field(*ns, "db")) : std::string_view();
-  };
+  const auto ns = bson::Optional(event, "ns", bson::ToDocument);
+  const auto to = bson::Optional(event, "to", bson::ToDocument);
   const bson::Value time = event["clusterTime"];
   const bson::Value wall = event["wallTime"];
   if (!time.is(Type::kTimestamp)) Fail(Code::kProtocolError, "a change has no cluster time");
   if (wall.is(Type::kDate)) lane.as_of_ms = wall.AsDate() - source_.clock_ahead_ms;
-  if (!Scope().Covers(database("ns")) && event["to"].missing()) return;
+  if (ns && !Covers(scope_, *ns) && !(to && Covers(scope_, *to))) return;
   if (!TidiesOutput(source_, event)) time_ = std::max(time_, time.AsTimestamp());
   ++changes.count;
   bytes_ += kIdOverheadBytes;
@@ -166,7 +170,10 @@ void Feed::Keep(Lane& lane, bson::View event, Changes& changes) {
     bytes_ += 2 * key->bytes().size();
   } else {
     collection.redefined = true;
-    collection.changed_database |= !event["to"].missing() && database("to") != database("ns");
+    // MongoDB can give a new collection the UUID of one that has gone.
+    const std::string_view kind = ToString(Field(event, "operationType"));
+    collection.replaced |= (!source_.is_underway && (kind == "create" || kind == "drop")) ||
+                           (ns && to && !(*ns)["db"].Identical((*to)["db"]));
   }
 }
 

@@ -17,7 +17,7 @@ struct Changes {
   struct OfCollection {
     Ids ids;
     bool redefined = false;
-    bool changed_database = false;  // So the stream may have missed its changes.
+    bool replaced = false;  // Its documents may have changed with no events of their own.
   };
 
   std::map<std::string, OfCollection, std::less<>> collections;  // By the bytes of their UUIDs.
@@ -52,7 +52,8 @@ class Feed {
   void Keep(Lane& lane, bson::View event, Changes& changes);
 
   const Set source_;
-  const std::string database_;
+  const Scope scope_;
+  const std::string database_;  // Of its streams. Empty for the whole set.
   const uint64_t start_time_;
 
   std::mutex mutex_;

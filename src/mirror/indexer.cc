@@ -13,62 +13,89 @@ constexpr auto kFirstPause = std::chrono::milliseconds(50);
 
 }  // namespace
 
-Indexer::Indexer(Set source, Set target, Control control, Copier& copier)
-    : source_(std::move(source)),
-      target_(std::move(target)),
-      control_(std::move(control)),
-      copier_(copier) {}
+Indexer::Indexer(Set source, Witness& target, Control control, Copier& copier)
+    : source_(std::move(source)), target_(target), control_(std::move(control)), copier_(copier) {}
+
+IndexRules Indexer::RulesOf(const Pair& pair) const {
+  return {.enforce = enforce_,
+          .hold_expiry = !target_.set().is_underway && !control_.returns,
+          .only_add = !control_.scope.where.empty(),
+          .shared = pair.shared};
+}
 
 void Indexer::Poll() {
   if (running() && outcome_.wait_for(Clock::duration()) == std::future_status::ready) Collect();
-  if (running() || Clock::now() < resume_at_) return;
+  DropStale();
+  if (running()) return;
   jobs_.clear();
-  overtaken_ = false;
   for (auto& [uuid, collection] : copier_.collections()) {
-    if (collection.indexes != IndexState::kStale || !collection.pair.uncopied.empty()) continue;
+    if (collection.indexes != IndexState::kStale || !collection.pair.uncopied.empty() ||
+        Clock::now() < collection.index_at) {
+      continue;
+    }
     collection.indexes = IndexState::kMatching;
-    jobs_[uuid] = {collection.pair.ns,
-                   {.enforce = enforce_,
-                    .hold_expiry = !target_.is_underway,
-                    .only_add = !control_.scope.where.empty(),
-                    .shared = collection.pair.shared}};
+    jobs_[uuid] = {collection.pair.ns, RulesOf(collection.pair)};
   }
   if (jobs_.empty()) return;
-  std::packaged_task<std::optional<Error>(std::stop_token)> task(
-      [this](const std::stop_token& stop) { return Run(stop); });
+  std::packaged_task<void(std::stop_token)> task(
+      [this](const std::stop_token& stop) { Run(stop); });
   outcome_ = task.get_future();
   thread_ = std::jthread(std::move(task));
 }
 
-// A failure does not count if a collection has changed meanwhile.
-void Indexer::Collect() {
-  const std::optional<Error> error = outcome_.get();
+// An index that the source has dropped may refuse a document, which cannot wait for others' builds.
+void Indexer::DropStale() {
   for (auto& [uuid, collection] : copier_.collections()) {
-    overtaken_ |= collection.indexes == IndexState::kStale && collection.pair.uncopied.empty();
-    if (collection.indexes != IndexState::kMatching) continue;
-    collection.indexes = error ? IndexState::kStale : IndexState::kMatched;
-    if (error) continue;
-    collection.pair.indexed = true;
-    collection.pair.held_expiry = jobs_.at(uuid).held_expiry;
-  }
-  if (!error) failures_ = 0;
-  if (!error || overtaken_ || client::MayRetry(*error)) return;
-  if (++failures_ == kMostFailures) throw Halt("{}", error->what());
-  resume_at_ = Clock::now() + kFirstPause * (1 << (failures_ - 1));
-}
-
-std::optional<Error> Indexer::Run(const std::stop_token& stop) {
-  Link source(source_, stop), target(target_, stop);
-  Authorize(target, control_);
-  for (auto& [uuid, job] : jobs_) {
-    try {
-      job.held_expiry = MatchIndexes(source, target, Namespace::Parse(job.ns), job.rules);
-    } catch (const Error& error) {
-      return Error(error.code(),
-                   fmt::format("cannot copy the indexes of {}: {}", job.ns, error.what()));
+    if (collection.indexes == IndexState::kMatched || !collection.failure ||
+        collection.failure->error.code() == Code::kCollectionUUIDMismatch) {
+      continue;
+    }
+    Link source(source_), target(target_.set());
+    Authorize(target, control_);
+    collection.indexes = IndexState::kStale;
+    if (!DropStaleIndexes(source, target, Namespace::Parse(collection.pair.ns),
+                          RulesOf(collection.pair))) {
+      collection.failure->rounds = 0;
     }
   }
-  return std::nullopt;
+}
+
+// A failure does not count if its collection has changed meanwhile.
+void Indexer::Collect() {
+  outcome_.get();
+  for (auto& [uuid, collection] : copier_.collections()) {
+    if (collection.indexes != IndexState::kMatching) continue;
+    const Job& job = jobs_.at(uuid);
+    collection.indexes = job.error ? IndexState::kStale : IndexState::kMatched;
+    if (!job.error) {
+      collection.index_failures = 0;
+      collection.pair.indexed = true;
+      collection.pair.held_expiry = job.held_expiry;
+    } else if (!client::MayRetry(*job.error)) {
+      if (++collection.index_failures == kMostFailures) {
+        throw Halt("cannot copy the indexes of {}: {}", job.ns, job.error->what());
+      }
+      collection.index_at = Clock::now() + kFirstPause * (1 << (collection.index_failures - 1));
+    }
+  }
+}
+
+void Indexer::Run(const std::stop_token& stop) {
+  Link source(source_, stop), target(target_.set(), stop);
+  Authorize(target, control_);
+  std::optional<Error> outage;  // It would keep each of the rest waiting too.
+  for (auto& [uuid, job] : jobs_) {
+    job.error = outage;
+    if (outage) continue;
+    try {
+      const int64_t mark = target_.Mark();
+      job.held_expiry = MatchIndexes(source, target, Namespace::Parse(job.ns), job.rules);
+      target_.Confirm(mark);
+    } catch (const Error& error) {
+      job.error = error;
+      if (client::MayRetry(error)) outage = error;
+    }
+  }
 }
 
 void Indexer::Invalidate(bool enforce) {
@@ -77,7 +104,6 @@ void Indexer::Invalidate(bool enforce) {
 }
 
 void Indexer::NoteMove(const std::string& ns) {
-  overtaken_ = true;
   for (auto& [uuid, collection] : copier_.collections()) {
     if (collection.pair.ns == ns) collection.indexes = IndexState::kStale;
   }

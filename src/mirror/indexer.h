@@ -13,7 +13,8 @@ namespace underway::mirror {
 
 class Indexer {
  public:
-  Indexer(Set source, Set target, Control control, Copier& copier);
+  // Borrows the witness and the copier.
+  Indexer(Set source, Witness& target, Control control, Copier& copier);
 
   // Takes the outcome of the work that has ended, and starts what is due. Throws Halt for a failure
   // that has lasted.
@@ -32,21 +33,21 @@ class Indexer {
     std::string ns;
     IndexRules rules;
     Indexes held_expiry;
+    std::optional<Error> error;
   };
 
   void Collect();
-  std::optional<Error> Run(const std::stop_token& stop);
+  IndexRules RulesOf(const Pair& pair) const;
+  void DropStale();
+  void Run(const std::stop_token& stop);
 
   const Set source_;
-  const Set target_;
+  Witness& target_;
   const Control control_;
   Copier& copier_;
   bool enforce_ = false;
-  bool overtaken_ = false;  // Whether a collection has changed since the work began.
-  int failures_ = 0;        // In a row.
-  Deadline resume_at_;
   std::map<std::string, Job> jobs_;  // By UUID. The thread has them while it runs.
-  std::future<std::optional<Error>> outcome_;
+  std::future<void> outcome_;
   std::jthread thread_;
 };
 

@@ -132,10 +132,14 @@ void CheckAdminDatabase(Link& source, Plan& plan) {
 }
 
 void CheckUsers(Link& source, Link& target, Plan& plan) {
-  const UserSteps steps = PlanUsers(source, target, plan.control.scope, plan.contents.users);
+  const UserSteps steps = PlanUsers(source, target, plan.control, plan.contents);
   for (const std::string& problem : steps.refused) {
     plan.obstacles.push_back(
         {problem, "Change it, create a user of that name in the target, or use --no-users."});
+  }
+  if (!steps.reduced.empty()) {
+    plan.notes.push_back(fmt::format("MongoDB lacks some roles, so these users go back: {}.",
+                                     fmt::join(steps.reduced, ", ")));
   }
   if (steps.kept.empty()) return;
   plan.notes.push_back(
@@ -147,7 +151,10 @@ void Check(Link& source, Link& target, const Options& options, Plan& plan) {
   const Listing originals = List(source, plan.control.SourceScope());
   if (plan.kind == Plan::Kind::kFresh) {
     const Listing copies = List(target, options.scope);
-    if (options.scope.where.empty()) SpareTargetsOwn(originals, copies, plan.control.scope);
+    if (options.scope.where.empty()) {
+      SpareTargetsOwn(originals, copies, plan.control.scope);
+      CheckNames(originals, copies, plan.obstacles);
+    }
     CheckRoom(target, copies, plan);
     ChooseBlock(target, plan.control);
     if (originals.empty()) plan.notes.emplace_back("The source has no such collections yet.");

@@ -24,6 +24,15 @@ std::vector<Range> CutAt(const Ids& samples, size_t step) {
   return ranges;
 }
 
+bool HoldAll(const std::vector<Range>& ranges) {
+  bson::Value next{Type::kMinKey, ""};
+  for (const Range& range : ranges) {
+    if (range.excludes_from || !range.from["_id"].Identical(next)) return false;
+    next = range.to["_id"];
+  }
+  return !ranges.empty() && ranges.back().IsMaxKey();
+}
+
 void EraseWithin(Ids& ids, const Range& range) {
   const std::string from = bson::Key(range.from["_id"]);
   ids.erase(range.excludes_from ? ids.upper_bound(from) : ids.lower_bound(from),

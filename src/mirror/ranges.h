@@ -35,6 +35,9 @@ void Fields(Range& range, auto&& field) {
 // Ranges that hold every `_id` once, cut at every `step`th of `samples`.
 std::vector<Range> CutAt(const Ids& samples, size_t step = 1);
 
+// Whether they still hold every `_id`, as CutAt gave them.
+bool HoldAll(const std::vector<Range>& ranges);
+
 void EraseWithin(Ids& ids, const Range& range);
 
 }  // namespace underway::mirror

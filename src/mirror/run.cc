@@ -4,11 +4,14 @@
 
 #include "mirror/copier.h"
 #include "mirror/cutover.h"
+#include "mirror/definer.h"
 #include "mirror/indexer.h"
+#include "mirror/lag.h"
+#include "mirror/long_writes.h"
 #include "mirror/pause.h"
 #include "mirror/reporter.h"
 #include "mirror/schema.h"
-#include "mirror/users.h"
+#include "mirror/target_watch.h"
 #include "mirror/write_results.h"
 
 namespace underway::mirror {
@@ -18,8 +21,6 @@ using namespace std::chrono_literals;
 
 constexpr auto kIdleWait = 100ms;
 constexpr auto kSaveInterval = 500ms;
-// Views and users change with no event.
-constexpr auto kListingInterval = 2s;
 constexpr auto kFailurePause = 100ms;
 // In a row. A single one may come of a change to the source that is still on its way.
 constexpr int kMostFailures = 30;
@@ -36,14 +37,17 @@ class Runner {
         own_(control),
         control_(control),
         reporter_(target, control.id, display),
-        source_(source, stop),
-        target_(Owned(Link(target, stop))),
+        target_witness_(target, stop),
+        target_(Owned(Link(target_witness_.set(), stop))),
         checkpoint_(LoadRecord<Checkpoint>(target_, control.id)),
         contents_(LoadRecord<Contents>(target_, control.id)),
+        source_witness_(source, target, checkpoint_.source_count, stop),
+        source_(source_witness_.set(), stop),
         as_of_ms_(static_cast<int64_t>(checkpoint_.time >> 32) * 1000 - source.clock_ahead_ms),
-        copier_(source, target, control, contents_.pairs, checkpoint_.time, options.docs_per_second,
-                stop),
-        indexer_(source, target, control, copier_) {}
+        copier_(source_witness_, target_witness_, control, contents_.pairs, checkpoint_.time,
+                options.docs_per_second, stop),
+        indexer_(source_witness_.set(), target_witness_, control, copier_),
+        definer_(source_, target_, own_, options.users, contents_, copier_, indexer_, display) {}
 
   // Returns once the copies have agreed. Throws Code::kInterrupted at a stop.
   void Run() {
@@ -57,11 +61,10 @@ class Runner {
         throw;
       } catch (const Error& error) {
         if (error.code() == Code::kInvalidReplicaSetConfig) source_.CheckIdentity();
-        list_at_ = {};
-        const bool renamed = error.code() == Code::kCollectionUUIDMismatch;
-        if (!renamed && !client::MayRetry(error) && ++failures == kMostFailures) throw;
-        if (!Sleep(stop_, renamed ? 5ms : kFailurePause)) throw;
-        if (!renamed && std::exchange(trouble, error.what()) != error.what()) {
+        definer_.Invalidate();
+        if (!client::MayRetry(error) && ++failures == kMostFailures) throw;
+        if (!Sleep(stop_, kFailurePause)) throw;
+        if (std::exchange(trouble, error.what()) != error.what()) {
           display_.say("Trying again after: " + trouble);
         }
       }
@@ -80,10 +83,16 @@ class Runner {
   void Step() {
     Obey();
     if (control_.passed()) return;
+    const Clock::time_point asked = Clock::now();
+    lag_.Sample(asked, source_.CommittedTime());
     TakeChanges();
-    if (Clock::now() >= list_at_) MatchSchema();
+    TakeTargetsChanges();
+    if (definer_.due()) MatchDefinitions();
     copier_.Round();
-    as_of_ms_ = taken_as_of_ms_;
+    if (copier_.has_failure()) definer_.Invalidate();
+    lag_.Pass(passed_);
+    const std::optional<int64_t> lag_ms = lag_.Millis(Clock::now());
+    as_of_ms_ = lag_ms ? WallMillis() - *lag_ms : taken_as_of_ms_;
     if (Clock::now() >= save_at_) Save();
     indexer_.Poll();
     if (control_.finishing()) Advance();
@@ -97,6 +106,8 @@ class Runner {
     if (control_.passed()) return;
     const int64_t comparison = control_.finishing() ? control_.comparisons : 0;
     if (comparison != comparison_) {
+      target_watch_.reset();
+      if (comparison != 0 && !target_.set().is_underway) target_watch_.emplace(target_, own_.scope);
       copier_.SetComparing(comparison != 0);
       comparison_ = comparison;
       enforcing_ = false;
@@ -109,9 +120,9 @@ class Runner {
   void StopSource() {
     if (const auto refusal = pause_.Block(control_)) return GiveUp(*refusal);
     CopyWriteResults();
-    if (HasJobs(source_, own_.scope)) return GiveUp("a job began in the source just then");
+    if (HasJobs(source_, own_.SourceScope())) return GiveUp("a job began in the source just then");
     pause_.NoteStopped();
-    list_at_ = {};
+    definer_.Invalidate();
   }
 
   void CopyWriteResults() {
@@ -122,7 +133,7 @@ class Runner {
     if (!feed_) feed_.emplace(source_.set(), own_.SourceScope(), checkpoint_);
     std::optional<Changes> changes;
     try {
-      changes = feed_->Take(copier_.scanning() || Clock::now() >= list_at_ ? 0ms : kIdleWait);
+      changes = feed_->Take(copier_.scanning() || definer_.due() ? 0ms : kIdleWait);
     } catch (const Error& error) {
       source_.CheckIdentity();
       if (error.code() == Code::kChangeStreamFatalError) {
@@ -145,62 +156,37 @@ class Runner {
     passed_ = changes->passed;
     taken_as_of_ms_ = changes->as_of_ms;
     changes_ += changes->count;
-    if (changes->catalog_changed) list_at_ = {};
+    if (changes->catalog_changed) definer_.Invalidate();
     copier_.Add(std::move(*changes));
   }
 
-  // The result of a $out is copied as it grows, so that its rename leaves little to do. The pause
-  // fails that $out. One firm's block does not, and such a move follows no rename, so it waits.
-  Listing ListOriginals() {
-    Listing originals = List(source_, own_.SourceScope());
-    pause_ ? source_.CheckNothingUndone() : source_.CheckIdentity();
-    if (!own_.scope.where.empty()) {
-      awaits_output_ = EraseUnfinishedOutputs(source_.set(), originals);
-    } else if (pause_) {
-      EraseUnfinishedOutputs(source_.set(), originals);
-    }
-    return originals;
+  void TakeTargetsChanges() {
+    std::optional<Changes> changes = target_watch_ ? target_watch_->Take() : std::nullopt;
+    if (!changes) return;
+    if (changes->catalog_changed) definer_.Invalidate();
+    copier_.AddTouched(std::move(*changes));
   }
 
-  void MatchSchema() {
-    const Clock::time_point began = Clock::now();
-    if (!pause_) target_.CheckNothingUndone();
-    const std::vector<Pair> before = copier_.Pairs();
-    const auto on_move = [this](const std::string& ns) {
-      indexer_.NoteMove(ns);
-      may_have_strays_ |= indexer_.running();
-    };
-    copier_.SetPairs(MatchCollections(ListOriginals(), target_, own_.scope, before, on_move));
-    if (!std::ranges::equal(contents_.pairs, copier_.Pairs(), {}, &Pair::target_uuid,
-                            &Pair::target_uuid)) {
-      SaveContents();
-    }
-    if (options_.users && own_.scope.where.empty()) {
-      MatchUsers(source_, target_, own_.scope, contents_.users, [this] { SaveContents(); });
-    }
-    may_have_strays_ &= indexer_.running();
-    list_at_ =
-        Clock::now() + std::max<Clock::duration>(kListingInterval, 10 * (Clock::now() - began));
-  }
-
-  void SaveContents() {
-    Contents next{copier_.Pairs(), contents_.users};
-    SaveRecord(target_, own_.id, next);
-    contents_.pairs = std::move(next.pairs);
+  // Only the pause's match is never repeated.
+  void MatchDefinitions() {
+    const int64_t mark = target_witness_.Mark();
+    definer_.Match(/*in_pause=*/static_cast<bool>(pause_));
+    if (pause_) target_witness_.Confirm(mark);
   }
 
   // The checkpoint relies on the contents, so it comes second.
   void Save() {
-    if (contents_.pairs != copier_.Pairs()) SaveContents();
+    definer_.SavePairs();
+    checkpoint_.source_count = source_witness_.count();
     SaveRecord(target_, own_.id, checkpoint_);
     save_at_ = Clock::now() + kSaveInterval;
   }
 
   void Advance() {
-    const int64_t lag_ms = WallMillis() - as_of_ms_;
+    const int64_t lag_ms = lag_.Millis(Clock::now()).value_or(INT64_MAX);
     const bool falling = lag_ms < std::exchange(last_lag_ms_, lag_ms);
     const bool close =
-        lag_ms < kShortLagMs || (!falling && 10 * lag_ms < control_.longest_pause_ms);
+        lag_ms < kShortLagMs || (!falling && lag_ms < control_.longest_pause_ms / 10);
     if (!enforcing_ && !copier_.copying() && close) indexer_.Invalidate(enforcing_ = true);
     if (copier_.settled() && copier_.differences() > 0) {
       copier_.Round();
@@ -208,11 +194,10 @@ class Runner {
           "the target differed in {} document(s), such as {}. They have been copied again",
           copier_.differences(), copier_.first_difference()));
     }
-    if (may_have_strays_ && !indexer_.running()) list_at_ = {};
-    const bool equal = enforcing_ && copier_.settled() && indexer_.settled() && !may_have_strays_;
+    const bool equal = enforcing_ && copier_.settled() && indexer_.settled() && definer_.settled();
     if (control_.stage == Stage::kStopping) return Conclude(equal);
-    if (control_.stage == Stage::kComparing && equal && close && !awaits_output_ &&
-        !HasJobs(source_, own_.scope)) {
+    if (control_.stage == Stage::kComparing && equal && close && !definer_.awaits_output() &&
+        !HasJobs(source_, own_.SourceScope()) && !long_writes_.AreRunning(source_)) {
       if (const auto refusal = pause_.Prepare(control_)) return GiveUp(*refusal);
       CopyWriteResults();
       MoveTo(Stage::kReady, [](Control&) {});
@@ -224,9 +209,10 @@ class Runner {
       GiveUp(
           "the source took a write in spite of its block. MongoDB lets the roles root and "
           "restore through, so give applications other users");
-    } else if (awaits_output_) {
+    } else if (definer_.awaits_output()) {
       GiveUp("a $out began in the source just then");
-    } else if (equal && passed_ >= pause_.time() && !copier_.has_unwritten()) {
+    } else if (equal && passed_ >= pause_.time() && !copier_.has_suspects() &&
+               (!target_watch_ || target_watch_->HasCaughtUp())) {
       Agree();
     } else if (pause_.overdue()) {
       GiveUp(kPauseTooLong);
@@ -284,25 +270,28 @@ class Runner {
   const Control own_;  // As this process took it.
   Control control_;
   Reporter reporter_;
-  Link source_;
+  Witness target_witness_;
   Link target_;
   Checkpoint checkpoint_;  // Of the changes that the copier has been given.
-  Contents contents_;      // Its pairs are as they were saved.
-  int64_t as_of_ms_;
+  Contents contents_;
+  Witness source_witness_;
+  Link source_;
+  Lag lag_;
+  int64_t as_of_ms_;  // For display, like the next.
   int64_t taken_as_of_ms_ = as_of_ms_;
   int64_t last_lag_ms_ = INT64_MAX;
   uint64_t passed_ = 0;
   int64_t changes_ = 0;
   Copier copier_;
   Indexer indexer_;
+  Definer definer_;
   std::optional<Feed> feed_;
+  std::optional<TargetWatch> target_watch_;
+  LongWrites long_writes_;
   WriteResults write_results_;
-  Deadline list_at_;
   Deadline save_at_;
-  int64_t comparison_ = 0;        // The number of the one under way, or 0.
-  bool enforcing_ = false;        // Unique indexes, for that comparison.
-  bool may_have_strays_ = false;  // A build makes its collection again if that has just gone.
-  bool awaits_output_ = false;
+  int64_t comparison_ = 0;  // The number of the one under way, or 0.
+  bool enforcing_ = false;  // Unique indexes, for that comparison.
   Pause pause_{source_, target_};
 };
 

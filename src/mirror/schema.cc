@@ -1,14 +1,19 @@
 #include "mirror/schema.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <thread>
 
 #include "bson/fields.h"
+#include "mirror/witness.h"
 
 namespace underway::mirror {
 namespace {
 
 using bson::Field;
+
+constexpr Code kBuildInProgress{12587};  // MongoDB's.
 
 std::map<std::string, std::string> NamesByUuid(const Listing& listing) {
   std::map<std::string, std::string> names;
@@ -39,30 +44,52 @@ bool IsBuilding(Link& link, const Namespace& ns) {
   return building;
 }
 
+// After a dropDatabase that its block refused, MongoDB lists no views until it restarts.
+void AddStoredViews(Link& link, const std::string& database, const Scope& scope, Listing& listing) {
+  link.ForEach(database, Command("find", "system.views").Finish(), [&](bson::View view) {
+    const std::string ns(ToString(Field(view, "_id")));
+    bson::Builder options;
+    for (const bson::Element& option : view) {
+      if (option.name != "_id") options.Add(option);
+    }
+    if (scope.Covers(ns)) listing.try_emplace(ns, "", true, options.Finish());
+  });
+}
+
+Indexes ListCommittedIndexes(Link& source, const Namespace& ns) {
+  LeadersTerm term(source);
+  Indexes indexes = ListIndexes(source, ns, Finished::kInTheSet);
+  term.Confirm();
+  return indexes;
+}
+
 // Keeps `copies_` equal to the target's listing as it goes.
 class Matcher {
  public:
-  Matcher(const Listing& originals, Link& target, const Scope& scope, const OnMove& on_move)
+  Matcher(const Listing& originals, Link& target, const Scope& scope, std::set<std::string>& names,
+          const MatchHooks& hooks)
       : target_(target),
-        on_move_(on_move),
+        names_(names),
+        hooks_(hooks),
         scope_(scope),
         originals_(originals),
         copies_(List(target, scope)) {}
 
-  std::vector<Pair> Run(const std::vector<Pair>& known) {
+  Matched Run(const std::vector<Pair>& known) {
     for (const auto& [ns, original] : originals_) {
       if (!scope_.Covers(ns)) {
         throw Halt("the source now has {}, a name that the target uses: rename or drop it", ns);
       }
       CheckKind(ns, original);
     }
+    if (scope_.where.empty()) ClaimNames(known);
     KeepOrDrop(known);
     if (scope_.where.empty()) {
       DropStrays();
       Rename();
     }
     CreateMissing();
-    std::vector<Pair> pairs;
+    Matched matched;
     for (auto& [ns, pair] : pairs_) {
       const collation::Collator* const collator = CollatorOf(originals_.at(ns).options);
       if (collator != CollatorOf(copies_[ns].options)) {
@@ -70,14 +97,46 @@ class Matcher {
       }
       if (scope_.where.empty()) {
         pair.collator = collator;
-        Alter(ns);
+        matched.postponed |= !Alter(ns);
       }
-      pairs.push_back(std::move(pair));
+      matched.pairs.push_back(std::move(pair));
     }
-    return pairs;
+    return matched;
   }
 
  private:
+  void ClaimNames(const std::vector<Pair>& known) {
+    std::set<std::string> names = names_, paired;
+    for (const Pair& pair : known) paired.insert(pair.target_uuid);
+    // Release 0.6.0 saved no names. Under its block, an Underway target has only the mirror's.
+    const bool unrecorded = names_.empty() && !known.empty();
+    for (const auto& [ns, copy] : copies_) {
+      const auto original = originals_.find(ns);
+      const bool wanted = original != originals_.end();
+      if (paired.contains(copy.uuid) || (unrecorded && (wanted || target_.set().is_underway))) {
+        names.insert(ns);
+      } else if (wanted && !names.contains(ns)) {
+        if (!MayAdopt(original->second, copy)) {
+          throw Halt("the target has another {} of its own: rename or drop one of them", ns);
+        }
+        RequireEmpty(ns, copy);
+      }
+    }
+    for (const auto& [ns, original] : originals_) names.insert(ns);
+    if (names == names_) return;
+    std::swap(names, names_);
+    absl::Cleanup undo = [&] { names_ = std::move(names); };
+    hooks_.save_names();
+    std::move(undo).Cancel();
+  }
+
+  void RequireEmpty(const std::string& ns, const Listed& copy) {
+    if (!copy.is_view && !IsUnfinishedOutput(target_.set(), ns) &&
+        target_.HasMatch(Namespace::Parse(ns), {})) {
+      throw Halt("{} has documents in the target that the mirror did not write", ns);
+    }
+  }
+
   // MongoDB would give a collection another UUID in another database, so that one is copied again.
   void KeepOrDrop(const std::vector<Pair>& known) {
     auto source_names = NamesByUuid(originals_);
@@ -105,11 +164,10 @@ class Matcher {
     std::set<std::string> paired;
     for (const auto& [ns, pair] : pairs_) paired.insert(pair.target_uuid);
     for (const auto& [ns, copy] : Listing(copies_)) {
-      if (paired.contains(copy.uuid)) continue;
-      if (!copy.is_view && !IsUnfinishedOutput(target_.set(), ns) &&
-          target_.HasMatch(Namespace::Parse(ns), {})) {
-        throw Halt("{} has documents in the target that the mirror did not write", ns);
-      }
+      // Under the mirror's block, no $out of the target can end.
+      const bool is_own = names_.contains(ns) || IsUnfinishedOutput(target_.set(), ns);
+      if (paired.contains(copy.uuid) || !is_own) continue;
+      RequireEmpty(ns, copy);
       const auto original = originals_.find(ns);
       if (original == originals_.end() || original->second.is_view != copy.is_view ||
           pairs_.contains(ns) || !SameView(original->second.options, copy.options)) {
@@ -149,28 +207,33 @@ class Matcher {
     }
   }
 
-  void Alter(const std::string& name) {
+  bool Alter(const std::string& name) try {
     const bson::Document changes =
         OptionChanges(originals_.at(name).options, copies_[name].options);
-    if (changes.empty()) return;
+    if (changes.empty()) return true;
     const Namespace ns = Namespace::Parse(name);
     target_.Change(ns.database, Command("collMod", ns.collection).AddAll(changes));
+    return true;
+  } catch (const Error& error) {
+    if (error.code() != kBuildInProgress) throw;
+    return false;
   }
 
   void Drop(const std::string& ns) {
-    on_move_(ns);
+    hooks_.on_move(ns);
     target_.Drop(Namespace::Parse(ns));
     copies_.erase(ns);
   }
 
   void Rename(const std::string& from, const std::string& to) {
-    on_move_(from);
+    hooks_.on_move(from);
     target_.Change("admin", Command("renameCollection", from).Add("to", to));
     copies_[to] = std::move(copies_.extract(from).mapped());
   }
 
   Link& target_;
-  const OnMove& on_move_;
+  std::set<std::string>& names_;
+  const MatchHooks& hooks_;
   const Scope& scope_;
   const Listing& originals_;
   Listing copies_;
@@ -179,22 +242,28 @@ class Matcher {
 
 }  // namespace
 
-Listing List(Link& link, const Scope& scope) {
-  std::vector<std::string> databases = {scope.database};
-  if (scope.database.empty()) {
-    bson::Builder list = Command("listDatabases", 1);
-    list.Add("nameOnly", true).Add("authorizedDatabases", false);
-    const bson::Document reply = link.Run("admin", list.Finish());
-    databases.clear();
-    for (const bson::Element& each : ToArray(Field(reply, "databases"))) {
-      databases.emplace_back(ToString(Field(ToDocument(each), "name")));
-    }
+std::vector<std::string> ListDatabases(Link& link) {
+  bson::Builder list = Command("listDatabases", 1);
+  list.Add("nameOnly", true).Add("authorizedDatabases", false);
+  const bson::Document reply = link.Run("admin", list.Finish());
+  std::vector<std::string> databases;
+  for (const bson::Element& each : ToArray(Field(reply, "databases"))) {
+    databases.emplace_back(ToString(Field(ToDocument(each), "name")));
   }
+  return databases;
+}
+
+Listing List(Link& link, const Scope& scope) {
+  const std::vector<std::string> databases =
+      scope.database.empty() ? ListDatabases(link) : std::vector{scope.database};
   Listing listing;
   for (const std::string& database : databases) {
     if (!scope.Covers(database)) continue;
+    bool stores_views = false, lists_views = false;
     link.ForEach(database, Command("listCollections", 1).Finish(), [&](bson::View entry) {
       const std::string_view name = ToString(Field(entry, "name"));
+      stores_views |= name == "system.views" && !link.set().is_underway;
+      lists_views |= ToString(Field(entry, "type")) != "collection";
       const std::string ns = fmt::format("{}.{}", database, name);
       if (!scope.Covers(ns) || name == "system.views" || name == "system.profile" ||
           name.starts_with("system.buckets.")) {
@@ -204,6 +273,7 @@ Listing List(Link& link, const Scope& scope) {
       listing[ns] = {Hex(uuid.value_or("")), ToString(Field(entry, "type")) == "view",
                      bson::Document(ToDocument(Field(entry, "options")))};
     });
+    if (stores_views && !lists_views) AddStoredViews(link, database, scope, listing);
   }
   return listing;
 }
@@ -255,9 +325,35 @@ void CheckKind(const std::string& ns, const Listed& original) {
   }
 }
 
-std::vector<Pair> MatchCollections(const Listing& originals, Link& target, const Scope& scope,
-                                   const std::vector<Pair>& known, const OnMove& on_move) {
-  return Matcher(originals, target, scope, on_move).Run(known);
+Matched MatchCollections(const Listing& originals, Link& target, const Scope& scope,
+                         const std::vector<Pair>& known, std::set<std::string>& names,
+                         const MatchHooks& hooks) {
+  return Matcher(originals, target, scope, names, hooks).Run(known);
+}
+
+bool MayAdopt(const Listed& original, const Listed& copy) {
+  return original.is_view == copy.is_view &&
+         (!copy.is_view || SameView(original.options, copy.options));
+}
+
+// Release 0.6.0 saved no names, and left no other view in a database that it mirrored.
+bool IsOwnView(const Contents& contents, const std::string& ns) {
+  if (!contents.names.empty()) return contents.names.contains(ns);
+  return std::ranges::any_of(
+      contents.pairs, [&](const Pair& pair) { return DatabaseOf(pair.ns) == DatabaseOf(ns); });
+}
+
+bool DropStaleIndexes(Link& source, Link& target, const Namespace& ns,
+                      const IndexRules& rules) try {
+  const IndexSteps steps = PlanIndexes(ListCommittedIndexes(source, ns),
+                                       ListIndexes(target, ns, Finished::kOnTheLeader), rules);
+  for (const std::string& name : steps.drop) {
+    target.Change(ns.database, Command("dropIndexes", ns.collection).Add("index", name));
+  }
+  return steps.drop.empty();
+} catch (const Error& error) {
+  if (error.code() != kBuildInProgress) throw;
+  return false;
 }
 
 std::string DescribeUnequal(const Namespace& ns, std::string_view index) {
@@ -271,7 +367,7 @@ Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const Inde
   // A build outlives the process that asked for it, and the source may have dropped its index
   // since. In a shared collection it is a plain one, which would stay anyway.
   while (!rules.shared && IsBuilding(target, ns)) std::this_thread::sleep_for(kBuildPoll);
-  const Indexes originals = ListIndexes(source, ns, Finished::kInTheSet);
+  const Indexes originals = ListCommittedIndexes(source, ns);
   for (int round = 0; round < kMostRounds; ++round) {
     const IndexSteps steps =
         PlanIndexes(originals, ListIndexes(target, ns, Finished::kOnTheLeader), rules);
@@ -280,7 +376,6 @@ Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const Inde
            DescribeUnequal(ns, *steps.unequal.begin()));
     }
     if (steps.empty()) return steps.held_expiry;
-    source.CheckIdentity();
     for (const std::string& name : steps.drop) {
       target.Change(ns.database, Command("dropIndexes", ns.collection).Add("index", name));
     }
@@ -289,6 +384,7 @@ Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const Inde
     }
     if (steps.create.empty()) continue;
     bson::Builder create = Command("createIndexes", ns.collection);
+    if (!target.set().is_underway) create.Add("commitQuorum", "majority");  // Its default is all.
     create.OpenArray("indexes");
     for (const bson::Document& index : steps.create) create.Push(index);
     target.Change(ns.database, create.Close());
@@ -296,7 +392,7 @@ Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const Inde
   Fail(Code::kIndexOptionsConflict, "the target does not keep them as they were given");
 }
 
-// MongoDB's block aborts its builds.
+// For MongoDB, see LongWrites.
 bool HasJobs(Link& source, const Scope& scope) {
   if (!source.set().is_underway) return false;
   const bson::Document reply = source.Run("admin", Command("listJobs", 1).Finish());

@@ -14,12 +14,15 @@
 namespace underway::mirror {
 
 struct Listed {
+  bool operator==(const Listed&) const = default;
+
   std::string uuid;  // In hexadecimal. A view has none.
   bool is_view = false;
   bson::Document options;
 };
 using Listing = std::map<std::string, Listed>;  // By namespace.
 
+std::vector<std::string> ListDatabases(Link& link);
 // Without the collections in which MongoDB keeps views, profiles and time series.
 Listing List(Link& link, const Scope& scope);
 // What a UUID that the set once gave is in `listing`. A restore changes all of Underway's.
@@ -37,14 +40,30 @@ void Create(Link& target, const Namespace& ns, bson::View options);
 // Throws Halt for a kind of collection whose documents cannot be read or written by `_id`.
 void CheckKind(const std::string& ns, const Listed& original);
 
-using OnMove = std::function<void(const std::string& ns)>;
-// Drops, renames, creates and alters. Returns the pairs that there are now, with only their names,
-// UUIDs and `shared` set. A new one must be saved before it gets a document. With `where` it only
-// creates, and throws Halt if one of `known` was dropped or renamed. It calls `on_move` before it
-// takes a name from a collection.
-std::vector<Pair> MatchCollections(const Listing& originals, Link& target, const Scope& scope,
-                                   const std::vector<Pair>& known, const OnMove& on_move);
+struct MatchHooks {
+  std::function<void(const std::string& ns)> on_move;  // Before a collection loses that name.
+  std::function<void()> save_names;                    // Before any new name is used.
+};
+struct Matched {
+  // With only their names, UUIDs and `shared` set. A new one must be saved before it gets a
+  // document.
+  std::vector<Pair> pairs;
+  bool postponed = false;  // MongoDB changes no options of a collection during a build.
+};
+// Drops, renames, creates and alters, but only the copies of `known` and what has one of `names`.
+// It adds the originals' names to those. With `where` it only creates, and throws Halt if one of
+// `known` was dropped or renamed.
+Matched MatchCollections(const Listing& originals, Link& target, const Scope& scope,
+                         const std::vector<Pair>& known, std::set<std::string>& names,
+                         const MatchHooks& hooks);
+// Whether the mirror may take over what the target has under an original's name, if it is empty.
+bool MayAdopt(const Listed& original, const Listed& copy);
 
+// Whether a view of the target is the mirror's.
+bool IsOwnView(const Contents& contents, const std::string& ns);
+
+// Drops those that the source no longer has. Returns whether there was none.
+bool DropStaleIndexes(Link& source, Link& target, const Namespace& ns, const IndexRules& rules);
 // Waits until the indexes are built. Returns IndexSteps::held_expiry.
 Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const IndexRules& rules);
 std::string DescribeUnequal(const Namespace& ns, std::string_view index);

@@ -1,6 +1,9 @@
 #include "mirror/trials.h"
 
 #include <absl/functional/function_ref.h>
+#include <absl/strings/ascii.h>
+
+#include <span>
 
 #include "catalog/change.h"
 
@@ -42,11 +45,13 @@ class Trials {
     return refusals;
   }
 
-  std::string OfIndex(bson::View index) {
-    return Try(index, [&] {
-      target_.Change(
-          ns_.database,
-          Command("createIndexes", ns_.collection).OpenArray("indexes").Push(index).Close());
+  std::string OfIndexes(std::span<const bson::Document> indexes) {
+    bson::Builder all;
+    all.OpenArray("indexes");
+    for (const bson::Document& index : indexes) all.Push(index);
+    const bson::Document fields = all.Close().Finish();
+    return Try(fields, [&] {
+      target_.Change(ns_.database, Command("createIndexes", ns_.collection).AddAll(fields));
     });
   }
 
@@ -73,10 +78,28 @@ class Trials {
   std::map<std::string, std::string> refusals_;
 };
 
+// MongoDB has no two databases whose names differ only in case.
+void CheckCases(Link& mongodb, const Listing& originals, std::vector<Obstacle>& obstacles) {
+  std::map<std::string, std::set<std::string>> spellings;
+  const auto add = [&](std::string_view name) {
+    spellings[absl::AsciiStrToLower(std::string(name))].emplace(name);
+  };
+  for (const auto& [ns, original] : originals) add(Namespace::Parse(ns).database);
+  for (const std::string& name : ListDatabases(mongodb)) add(name);
+  for (const auto& [lower, names] : spellings) {
+    if (names.size() == 1) continue;
+    obstacles.push_back(
+        {fmt::format("the target cannot have the databases {}, which differ only in case",
+                     fmt::join(names, " and ")),
+         "Rename the collections of one into another database."});
+  }
+}
+
 }  // namespace
 
 void TryDefinitions(Link& source, Link& target, const Listing& originals,
                     std::vector<Obstacle>& obstacles) {
+  if (!target.set().is_underway) CheckCases(target, originals, obstacles);
   Trials trials(target);
   const auto add = [&](std::string problem, std::string_view remedy) {
     obstacles.push_back({std::move(problem), fmt::format("{} {}", remedy, kAlternatives)});
@@ -97,12 +120,27 @@ void TryDefinitions(Link& source, Link& target, const Listing& originals,
     Indexes indexes;
     // It may have gone.
     RefusalOf([&] { indexes = ListIndexes(source, Namespace::Parse(ns), Finished::kInTheSet); });
-    for (const bson::Document& index : PlanIndexes(indexes, {}, {.enforce = true}).create) {
-      if (const std::string refusal = trials.OfIndex(index); !refusal.empty()) {
+    indexes = PlanIndexes(indexes, {}, {.enforce = true}).create;
+    const std::string together = indexes.empty() ? "" : trials.OfIndexes(indexes);
+    if (together.empty()) continue;
+    const size_t before = obstacles.size();
+    for (const bson::Document& index : indexes) {
+      if (const std::string refusal = trials.OfIndexes({&index, 1}); !refusal.empty()) {
         add(fmt::format("the index {} of {}: {}", index["name"].AsString(), ns, refusal),
             "Drop the index.");
       }
     }
+    if (obstacles.size() == before)
+      add(fmt::format("the indexes of {}: {}", ns, together), "Drop one of them.");
+  }
+}
+
+void CheckNames(const Listing& originals, const Listing& copies, std::vector<Obstacle>& obstacles) {
+  for (const auto& [ns, copy] : copies) {
+    const auto original = originals.find(ns);
+    if (original == originals.end() || MayAdopt(original->second, copy)) continue;
+    obstacles.push_back(
+        {fmt::format("the target has another {} of its own", ns), "Drop or rename it there."});
   }
 }
 

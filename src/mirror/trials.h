@@ -12,4 +12,7 @@ namespace underway::mirror {
 void TryDefinitions(Link& source, Link& target, const Listing& originals,
                     std::vector<Obstacle>& obstacles);
 
+// For a fresh mirror: what the target has under an original's name, and the mirror may not replace.
+void CheckNames(const Listing& originals, const Listing& copies, std::vector<Obstacle>& obstacles);
+
 }  // namespace underway::mirror

@@ -1,12 +1,12 @@
 #include "mirror/users.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <map>
 
 #include "auth/dumped_user.h"
 #include "bson/fields.h"
-#include "bson/json.h"
-#include "mirror/state.h"
 
 namespace underway::mirror {
 namespace {
@@ -17,9 +17,11 @@ std::string LoginOf(const Link& link) {
   return auth::User::Id(link.topology()->uri().auth_database, link.topology()->uri().user);
 }
 
-std::map<std::string, bson::Document> ListUsers(Link& link, bson::View filter = {}) {
+std::map<std::string, bson::Document> ListUsers(Link& link) {
+  bson::Builder find = Command("find", "system.users");
+  find.Open("readConcern").Add("level", "majority").Close();
   std::map<std::string, bson::Document> users;
-  link.ForEach("admin", Command("find", "system.users").Add("filter", filter).Finish(),
+  link.ForEach("admin", find.Finish(),
                [&](bson::View user) { users.emplace(ToString(Field(user, "_id")), user); });
   return users;
 }
@@ -32,13 +34,21 @@ bool Belongs(bson::View user, const Scope& scope) {
          (!roles.empty() && std::ranges::all_of(roles, on_it, bson::ToDocument));
 }
 
-// What both kinds of set keep of a user. Throws if that would change its rights.
-bson::Document Portable(bson::View listed, const Set& target) {
-  auth::User user = auth::FromDump(listed);
+void UseMongoDbsNames(auth::User& user) {
   for (auth::Role& role : user.roles) {
-    if (role.name == "admin" && !target.is_underway)
-      role.name = role.every_database ? "root" : "dbOwner";
+    if (role.name == "admin") role.name = role.every_database ? "root" : "dbOwner";
   }
+}
+
+// Throws if the other kind of set would give it other rights.
+auth::User Parse(bson::View listed, const Set& set) {
+  auth::User user = auth::FromDump(listed);
+  if (!set.is_underway) auth::RefuseCustomRoles(user);
+  return user;
+}
+
+// What both kinds of set keep of a user.
+bson::Document Portable(const auth::User& user) {
   bson::Builder out;
   for (const bson::Element& field : auth::Dump(user)) {
     if (field.name != "userId") out.Add(field);
@@ -46,15 +56,38 @@ bson::Document Portable(bson::View listed, const Set& target) {
   return out.Finish();
 }
 
-// MongoDB would store a role that it lacks, which then grants nothing.
-void CheckRoles(Link& target, bson::View user) {
-  if (target.set().is_underway) return;
-  for (const bson::Element& role : ToArray(Field(user, "roles"))) {
-    const bson::Document reply = target.Run("admin", Command("rolesInfo", role.value).Finish());
-    if (ToArray(Field(reply, "roles")).empty()) {
-      Fail(Code::kRoleNotFound, "the target lacks the role {}", bson::ToJson(role.value));
-    }
+// It is stored, and is the same in both kinds of set.
+uint64_t SumOf(auth::User user) {
+  UseMongoDbsNames(user);
+  return Checksum(Portable(user).bytes());
+}
+
+// Nothing for one that no mirror can have written.
+std::optional<uint64_t> SumOf(bson::View listed, const Set& set) try {
+  return SumOf(Parse(listed, set));
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+// As the target is to have it. It never has more rights there than in the source.
+auth::User CopyOf(const std::string& id, bson::View listed, const Set& source, const Set& target,
+                  const Control& control, UserSteps& steps) {
+  auth::User user = Parse(listed, source);
+  if (!Belongs(listed, control.scope)) {
+    std::erase_if(user.roles,
+                  [&](const auth::Role& role) { return role.database != control.scope.database; });
   }
+  if (target.is_underway) return user;
+  UseMongoDbsNames(user);
+  std::erase_if(user.roles, [&](const auth::Role& role) {
+    if (auth::IsInMongoDb(role)) return false;
+    // A way back must carry the drops and the passwords, whatever roles there are.
+    if (!control.returns)
+      Fail(Code::kRoleNotFound, "the target lacks the role {}@{}", role.name, role.database);
+    steps.reduced.push_back(fmt::format("{} without {}@{}", id, role.name, role.database));
+    return true;
+  });
+  return user;
 }
 
 // By its privileges, since a custom role can grant or inherit that one.
@@ -79,58 +112,27 @@ void DropUser(Link& target, const std::string& id) {
   target.Change(user.database, drop);
 }
 
-}  // namespace
-
-UserSteps PlanUsers(Link& source, Link& target, const Scope& scope,
-                    const std::set<std::string>& owned) {
-  UserSteps steps;
-  auto copies = ListUsers(target);
-  const auto is_own = [&](const std::string& id) {
-    return owned.contains(id) && id != LoginOf(target);
-  };
-  for (const auto& [id, listed] : ListUsers(source)) {
-    if (!Belongs(listed, scope)) continue;
-    const auto copy = copies.extract(id);
-    if (copy && !is_own(id)) {
-      steps.kept.push_back(id);
-      continue;
-    }
-    try {
-      bson::Document user = Portable(listed, target.set());
-      if (copy && Portable(copy.mapped(), target.set()) == user) continue;
-      CheckRoles(target, user);
-      if (copy) steps.drop.push_back(id);
-      steps.create.push_back(std::move(user));
-    } catch (const Error& error) {
-      if (client::MayRetry(error)) throw;
-      steps.refused.push_back(fmt::format("the user {} cannot be copied: {}", id, error.what()));
-    }
+void PutInMongoDb(Link& target, const std::vector<bson::Document>& users) {
+  std::string updates;
+  for (const bson::Document& user : users) {
+    bson::Builder update(std::move(updates));
+    update.Open("q").Add("_id", user["_id"]).Close().Open("u").Add("$set", user);
+    update.Open("$setOnInsert").Add("userId", bson::Binary{RandomBytes(16), client::kUuidSubtype});
+    updates = update.Close().Close().Add("upsert", true).FinishBytes();
   }
-  for (const auto& [id, copy] : copies) {
-    if (is_own(id)) steps.drop.push_back(id);
-  }
-  return steps;
+  client::ThrowIfFailed(
+      target.WriteEach("update", {"admin", "system.users"}, {"updates", updates}));
 }
 
-// Servers take a password's hash only from a collection, as mongorestore gives it.
-void MatchUsers(Link& source, Link& target, const Scope& scope, std::set<std::string>& owned,
-                const std::function<void()>& save) {
-  const UserSteps steps = PlanUsers(source, target, scope, owned);
-  if (!steps.refused.empty()) throw Halt("{}. Change it, or use --no-users", steps.refused.front());
-  if (!steps.drop.empty()) source.CheckIdentity();
-  for (const std::string& id : steps.drop) {
-    DropUser(target, id);
-    owned.erase(id);
-  }
-  if (steps.create.empty()) return;
+// Release 0.6.0 takes a password's hash only from a collection, and only for a new user.
+void PutByStaging(Link& target, const std::vector<bson::Document>& users) {
+  const auto present = ListUsers(target);
   std::string documents;
-  for (const bson::Document& user : steps.create) {
-    owned.emplace(ToString(Field(user, "_id")));
-    bson::Builder with_id;
-    with_id.AddAll(user).Add("userId", bson::Binary{RandomBytes(16), client::kUuidSubtype});
-    documents.append(with_id.FinishBytes());
+  for (const bson::Document& user : users) {
+    const std::string id(ToString(Field(user, "_id")));
+    if (present.contains(id)) DropUser(target, id);
+    documents.append(user.bytes());
   }
-  save();
   const Namespace staging{"admin", OwnCollection("users")};
   target.Drop(staging);
   client::ThrowIfFailed(target.WriteEach("insert", staging, {"documents", documents}));
@@ -138,6 +140,85 @@ void MatchUsers(Link& source, Link& target, const Scope& scope, std::set<std::st
                              .Add("tempUsersCollection", staging.Full())
                              .Add("db", ""));
   target.Drop(staging);
+}
+
+// A user that is changed keeps its UUID, and so its logins.
+void Put(Link& target, const std::vector<bson::Document>& users) {
+  constexpr Code kUnknownField{40415};
+  if (!target.set().is_underway) return PutInMongoDb(target, users);
+  bson::Builder merge = Command("_mergeAuthzCollections", 1);
+  merge.Add("db", "").OpenArray("users");
+  for (const bson::Document& user : users) merge.Push(user);
+  try {
+    target.Change("admin", merge.Close());
+  } catch (const Error& error) {
+    if (error.code() != kUnknownField) throw;
+    PutByStaging(target, users);
+  }
+}
+
+}  // namespace
+
+UserSteps PlanUsers(Link& source, Link& target, const Control& control, const Contents& contents) {
+  UserSteps steps;
+  const auto copies = ListUsers(target);
+  const auto originals = ListUsers(source);
+  for (const auto& [id, copy] : copies) {
+    if (!contents.users.contains(id) || id == LoginOf(target)) continue;
+    const std::optional<uint64_t> sum = SumOf(copy, target.set());
+    const bool unchanged = sum && (contents.user_sums.empty() ? Belongs(copy, control.scope)
+                                                              : contents.user_sums.contains(*sum));
+    if (control.returns && !unchanged) {
+      steps.changed.push_back(id);
+      continue;
+    }
+    steps.owned.insert(id);
+    if (sum) steps.sums.insert(*sum);
+    if (!originals.contains(id)) steps.drop.push_back(id);
+  }
+  steps.kept = steps.changed;
+  size_t count = copies.size() - steps.drop.size();
+  for (const auto& [id, listed] : originals) {
+    const auto copy = copies.find(id);
+    if (!steps.owned.contains(id) && !Belongs(listed, control.scope)) continue;
+    if (!steps.owned.contains(id) && copy != copies.end()) {
+      if (std::ranges::count(steps.changed, id) == 0) steps.kept.push_back(id);
+      continue;
+    }
+    try {
+      const auth::User user = CopyOf(id, listed, source.set(), target.set(), control, steps);
+      if (steps.owned.insert(id).second) ++count;
+      steps.sums.insert(SumOf(user));
+      if (copy == copies.end() || SumOf(copy->second, target.set()) != SumOf(user))
+        steps.put.push_back(Portable(user));
+    } catch (const Error& error) {
+      steps.refused.push_back(fmt::format("the user {} cannot be copied: {}", id, error.what()));
+    }
+  }
+  if (target.set().is_underway && count > auth::kMaxUsers) {
+    steps.refused.push_back(
+        fmt::format("the target would have {} users, and takes {}", count, auth::kMaxUsers));
+  }
+  return steps;
+}
+
+std::vector<std::string> MatchUsers(Link& source, Link& target, const Control& control,
+                                    Contents& contents, const std::function<void()>& save) {
+  UserSteps steps = PlanUsers(source, target, control, contents);
+  if (!steps.refused.empty()) throw Halt("{}. Change it, or use --no-users", steps.refused.front());
+  if (contents.users != steps.owned || contents.user_sums != steps.sums) {
+    const auto exchange = [&] {
+      std::swap(contents.users, steps.owned);
+      std::swap(contents.user_sums, steps.sums);
+    };
+    exchange();
+    absl::Cleanup undo = exchange;
+    save();
+    std::move(undo).Cancel();
+  }
+  for (const std::string& id : steps.drop) DropUser(target, id);
+  if (!steps.put.empty()) Put(target, steps.put);
+  return std::move(steps.changed);
 }
 
 void DropUsers(Link& target, const std::set<std::string>& ids) {

@@ -1,5 +1,6 @@
 // Copies users, with the hashes of their passwords. A user that the target had before stays as it
-// is.
+// is. So does one that has been changed in the target of a way back, which may serve other
+// databases.
 #pragma once
 
 #include <functional>
@@ -7,24 +8,29 @@
 #include <string>
 #include <vector>
 
-#include "mirror/link.h"
+#include "mirror/state.h"
 
 namespace underway::mirror {
 
 struct UserSteps {
-  std::vector<std::string> drop;       // "database.name"
-  std::vector<bson::Document> create;  // As admin.system.users has them.
-  std::vector<std::string> kept;       // The target has another user of that name.
-  std::vector<std::string> refused;    // Each says who cannot be copied, and why.
+  std::vector<std::string> drop;  // "database.name"
+  std::vector<bson::Document>
+      put;                        // To add, or to change in place. As admin.system.users has them.
+  std::vector<std::string> kept;  // The target has another user of that name.
+  std::vector<std::string> changed;  // Those of them that were the mirror's until now.
+  std::vector<std::string> refused;  // Each says who cannot be copied, and why.
+  std::vector<std::string> reduced;  // Each says who goes back to MongoDB without which role.
+  // The fields of Contents, from before these steps until the next plan.
+  std::set<std::string> owned;
+  std::set<uint64_t> sums;
 };
 
-// `owned` are those in the target that came from the source.
-UserSteps PlanUsers(Link& source, Link& target, const Scope& scope,
-                    const std::set<std::string>& owned);
+UserSteps PlanUsers(Link& source, Link& target, const Control& control, const Contents& contents);
 
-// Calls `save` once `owned` has grown, before it creates any.
-void MatchUsers(Link& source, Link& target, const Scope& scope, std::set<std::string>& owned,
-                const std::function<void()>& save);
+// Updates the users of `contents`, and calls `save` before it changes any. Returns
+// UserSteps::changed.
+std::vector<std::string> MatchUsers(Link& source, Link& target, const Control& control,
+                                    Contents& contents, const std::function<void()>& save);
 
 void DropUsers(Link& target, const std::set<std::string>& ids);
 

@@ -1,14 +1,16 @@
 """Sets of real MongoDB servers, which `make mongodb` installs."""
 
+import contextlib
 import os
 import shutil
 from pathlib import Path
 
 import pytest
-from harness import ROOT, Member, ReplicaSet, wait_until
+from harness import ROOT, TIMEOUT, Member, ReplicaSet, wait_until
 
 INSTALLED = Path(os.environ.get("MONGOD", ROOT / "build" / "mongodb" / "bin" / "mongod"))
 MONGOD = str(INSTALLED) if INSTALLED.exists() else shutil.which("mongod")
+WITH_FAIL_POINTS = ["--setParameter", "enableTestCommands=1"]
 
 
 class MongoMember(Member):
@@ -48,3 +50,16 @@ class MongoSet(ReplicaSet):
             }
             self.members[0].client.admin.command("replSetInitiate", config)
         super().wait_until_healthy()
+
+
+@contextlib.contextmanager
+def fail_point(members, name, **data):
+    """Gives a function that waits until an operation stands at this point."""
+    admin = members.client.admin
+    count = admin.command("configureFailPoint", name, mode="alwaysOn", data=data)["count"]
+    try:
+        yield lambda: admin.command(
+            "waitForFailPoint", name, timesEntered=count + 1, maxTimeMS=int(TIMEOUT * 1000)
+        )
+    finally:
+        admin.command("configureFailPoint", name, mode="off")

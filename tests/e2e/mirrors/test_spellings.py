@@ -3,7 +3,6 @@
 import signal
 import time
 
-from known_bugs import known_bug
 from mirror_tools import traffic
 
 ATTEMPTS = 20  # It is a race, which nearly every attempt meets.
@@ -28,7 +27,6 @@ def finish_beside_new_spellings(source, mirror):
         return mirror.try_finish()
 
 
-@known_bug("KB1125", "a worker reads back what another wrote under an equal _id")
 def test_a_finish_reports_no_difference_between_equal_copies(make_set, make_mirror):
     for _ in range(ATTEMPTS):
         source, target = make_set(1, name="old"), make_set(1, name="new")

@@ -1,0 +1,73 @@
+#include "mirror/definer.h"
+
+#include <algorithm>
+
+#include "mirror/users.h"
+
+namespace underway::mirror {
+namespace {
+
+// Views and users change with no event.
+constexpr auto kListingInterval = std::chrono::seconds(2);
+
+}  // namespace
+
+// The result of a $out is copied as it grows, so that its rename leaves little to do. The pause
+// fails that $out. One firm's block does not, and such a move follows no rename, so it waits.
+Listing Definer::ListOriginals(bool in_pause) {
+  LeadersTerm term(source_);
+  Listing originals = List(source_, control_.SourceScope());
+  if (originals != committed_) term.Confirm();
+  committed_ = originals;
+  if (in_pause) source_.CheckNothingUndone();
+  if (!control_.scope.where.empty()) {
+    awaits_output_ = EraseUnfinishedOutputs(source_.set(), originals);
+  } else if (in_pause) {
+    EraseUnfinishedOutputs(source_.set(), originals);
+  }
+  return originals;
+}
+
+void Definer::Match(bool in_pause) {
+  const Clock::time_point began = Clock::now();
+  if (!in_pause) target_.CheckNothingUndone();  // A force breaks no connection.
+  const auto save = [this] { SaveContents(); };
+  const auto on_move = [this](const std::string& ns) {
+    indexer_.NoteMove(ns);
+    may_have_strays_ |= indexer_.running();
+  };
+  const Listing originals = ListOriginals(in_pause);
+  const Matched matched = MatchCollections(originals, target_, control_.scope, copier_.Pairs(),
+                                           contents_.names, {on_move, save});
+  postponed_ = matched.postponed;
+  copier_.SetPairs(matched.pairs);
+  may_have_strays_ &= indexer_.running();
+  const auto is_free = [&](const std::string& ns) {
+    return !may_have_strays_ && !originals.contains(ns);
+  };
+  if (std::erase_if(contents_.names, is_free) != 0 ||
+      !std::ranges::equal(contents_.pairs, copier_.Pairs(), {}, &Pair::target_uuid,
+                          &Pair::target_uuid)) {
+    SaveContents();
+  }
+  if (users_ && control_.scope.where.empty()) {
+    for (const std::string& id : MatchUsers(source_, target_, control_, contents_, save)) {
+      display_.say(fmt::format("The user {} was changed in the target, and stays as it is.", id));
+    }
+  }
+  match_at_ =
+      Clock::now() + std::max<Clock::duration>(kListingInterval, 10 * (Clock::now() - began));
+}
+
+void Definer::SavePairs() {
+  if (contents_.pairs != copier_.Pairs()) SaveContents();
+}
+
+void Definer::SaveContents() {
+  Contents next = contents_;
+  next.pairs = copier_.Pairs();
+  SaveRecord(target_, control_.id, next);
+  contents_.pairs = std::move(next.pairs);
+}
+
+}  // namespace underway::mirror

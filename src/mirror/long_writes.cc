@@ -1,0 +1,37 @@
+#include "mirror/long_writes.h"
+
+#include "bson/fields.h"
+#include "bson/json.h"
+
+namespace underway::mirror {
+
+// A $merge shows as one short write after another, so only its id tells that it is long. A busy set
+// always has some write under way, and those that begin after the last look cannot be awaited.
+bool LongWrites::AreRunning(Link& source) {
+  constexpr auto kLongWrite = std::chrono::milliseconds(500);
+  static const bson::Document kList = bson::FromJson(R"({
+    "aggregate": 1, "cursor": {}, "pipeline": [
+      {"$currentOp": {"allUsers": true}},
+      {"$match": {"$or": [
+        {"command.createIndexes": {"$exists": true}},
+        {"active": true, "client": {"$exists": true}, "transaction": {"$exists": false}, "$or": [
+          {"op": {"$in": ["insert", "update", "remove"]}},
+          {"command.pipeline.$merge": {"$exists": true}},
+          {"command.pipeline.$out": {"$exists": true}}]}]}},
+      {"$project": {"opid": 1, "builds": "$command.createIndexes"}}]})");
+  if (source.set().is_underway) return false;
+  if (Clock::now() < look_at_) return true;
+  const bool is_first = seen_.empty() || Clock::now() > look_at_ + 10 * kLongWrite;
+  std::set<int64_t> running;
+  bool is_long = false;
+  source.ForEach("admin", kList, [&](bson::View operation) {
+    const int64_t id = ToInteger(bson::Field(operation, "opid"));
+    running.insert(id);
+    is_long |= is_first || seen_.contains(id) || !operation["builds"].missing();
+  });
+  seen_ = is_long ? std::move(running) : std::set<int64_t>();
+  if (is_long) look_at_ = Clock::now() + kLongWrite;
+  return is_long;
+}
+
+}  // namespace underway::mirror

@@ -1,0 +1,87 @@
+"""A mirror gives no user more rights, and takes none that it did not give."""
+
+import pytest
+from locked_set import make_locked_set, root_uri
+from mongodb import MongoSet
+
+
+def on(database, role):
+    return {"role": role, "db": database}
+
+
+def users(members):
+    return {each["user"]: each for each in members.client.admin.system.users.find()}
+
+
+def secret(user):
+    return user["credentials"]["SCRAM-SHA-256"]
+
+
+def test_a_custom_role_does_not_become_underways_role_of_that_name(make_set, make_mirror):
+    """KB1354"""
+    source, target = make_set(1, kind=MongoSet), make_set(1, name="new")
+    admin, roles = source.client.admin, ("admin", "archive", "readWriteDocuments")
+    for role in roles:
+        admin.command("createRole", role, privileges=[], roles=[])
+        admin.command("createUser", role, pwd="x", roles=[role], mechanisms=["SCRAM-SHA-256"])
+    result = make_mirror(source, target).command("check", check=False)
+    assert result.returncode == 1
+    for role in roles:
+        assert f"{role}@admin is a custom role" in result.stdout
+
+
+def test_a_change_of_a_user_does_not_log_it_out_of_the_target(make_set, make_mirror, tmp_path):
+    """KB1274"""
+    source, target = make_set(1, name="old"), make_locked_set(make_set, tmp_path, 1)
+    source.client.shop.c.insert_one({})
+    source.client.admin.command("createUser", "app", pwd="one", roles=[on("shop", "read")])
+    mirror = make_mirror(source, target, uris=(source.uri, root_uri(target))).start().following()
+    app = target.new_client(username="app", password="one").shop
+    app.c.find_one()
+    source.client.admin.command("updateUser", "app", pwd="two", roles=[on("shop", "readWrite")])
+    mirror.finish()
+    app.c.insert_one({})
+    assert secret(users(target)["app"]) == secret(users(source)["app"])
+
+
+@pytest.mark.parametrize("kind", [{}, {"kind": MongoSet}], ids=["underway", "mongodb"])
+def test_the_way_back_of_a_database_spares_the_old_sets_users(make_set, make_mirror, kind):
+    """KB1267"""
+    old, new = make_set(1, name="old", **kind), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
+    for name in ("app", "reports", "gone"):
+        old.client.admin.command("createUser", name, pwd="one", roles=[on("shop", "read")])
+    make_mirror(old, new, "--db", "shop").start().following().finish()
+    both = [on("shop", "read"), on("crm", "read")]
+    old.client.admin.command("updateUser", "app", pwd="two", roles=both)
+    new.client.admin.command("updateUser", "reports", pwd="two", roles=both)
+    new.client.admin.command("dropUser", "gone")
+    before, back = users(old), make_mirror(new, old, "--db", "shop")
+    assert "admin.app" in back.command("check", "--db", "shop").stdout
+    back.start().following().finish()
+    after = users(old)
+    assert after.keys() == {"app", "reports"}
+    assert after["app"] == before["app"]
+    assert after["reports"]["roles"] == [on("shop", "read")]
+    assert after["reports"]["userId"] == before["reports"]["userId"]
+    assert secret(after["reports"]) == secret(users(new)["reports"])
+
+
+def test_the_way_back_carries_users_beside_roles_that_mongodb_lacks(make_set, make_mirror):
+    """KB1204"""
+    old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
+    for name in ("app", "gone"):
+        old.client.admin.command("createUser", name, pwd="one", roles=[on("shop", "readWrite")])
+    make_mirror(old, new).start().following().finish()
+    admin = new.client.admin
+    admin.command("createUser", "archiver", pwd="one", roles=["archive"])
+    roles = [on("shop", "readWriteDocuments"), on("crm", "read")]
+    admin.command("updateUser", "app", pwd="two", roles=roles)
+    admin.command("dropUser", "gone")
+    back = make_mirror(new, old)
+    assert "admin.app without readWriteDocuments@shop" in back.command("check").stdout
+    back.start().following().finish()
+    roles = {name: user["roles"] for name, user in users(old).items()}
+    assert roles == {"app": [on("crm", "read")], "archiver": []}
+    old.new_client(username="app", password="two").crm.c.find_one()
