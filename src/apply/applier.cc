@@ -201,10 +201,6 @@ struct Applier::State {
 
   void TakeWrites(Position position, effect::Writes writes, size_t logged_bytes) {
     const bool commits_pieces = writes.pieces != 0;
-    if (commits_pieces) {
-      FinishRun(position - 1);
-      store.Settle();
-    }
     run_bytes += logged_bytes;
     Gather(std::move(writes));
     boundaries.push_back({run.size(), position, stamps.last()});
@@ -237,7 +233,8 @@ struct Applier::State {
     applied = position;
   }
 
-  void Take(const Committed& committed) {
+  // False if the entry must wait for room.
+  bool Take(const Committed& committed, const HasRoom& has_room) {
     const Position position = in_hand = committed.position;
     stamp_before = stamps.last();
     if (committed.history != history) {
@@ -250,9 +247,16 @@ struct Applier::State {
     // A new term begins with such an entry, and never commits the last one's pieces.
     if (committed.payload.empty()) {
       store.finished_indexes().OnTermStart(position);
-      return pieces.Forget();
+      pieces.Forget();
+      return true;
     }
     effect::Entry entry = effect::Decode(committed.payload);
+    const auto* commit = std::get_if<effect::Writes>(&entry.body);
+    if (commit != nullptr && commit->pieces != 0) {
+      FinishRun(position - 1);
+      store.Settle();
+      if (!has_room(pieces.CommitBytes(*store.Current()))) return false;
+    }
     if (const auto stamp = effect::StampOf(committed.payload)) stamps.Add(position, *stamp);
     if (!std::holds_alternative<effect::Tick>(entry.body)) {
       changed_at.store(position, std::memory_order_release);
@@ -270,6 +274,7 @@ struct Applier::State {
                    },
                },
                entry.body);
+    return true;
   }
 
   void Announce(std::span<const Committed> entries) {
@@ -310,22 +315,27 @@ Applier::Applier(store::Store& store, int threads, size_t least_share)
 
 Applier::~Applier() = default;
 
-void Applier::Apply(std::span<const Committed> entries) {
+size_t Applier::Apply(std::span<const Committed> entries, const HasRoom& has_room) {
   State& s = *state_;
   s.ClearRun();
   s.leftovers.Observe();  // The store may have been installed anew.
   store::FinishedIndexes& finished = s.store.finished_indexes();
   Position position = s.applied = s.store.Current()->position();
+  size_t count = 0;
   for (const Committed& committed : entries) {
-    CHECK(committed.position == ++position);
+    CHECK(committed.position == position + 1);
+    if (count != 0 && s.applied == position && !has_room(0)) break;
     if (&committed != &entries.back()) PrefetchEntry((&committed)[1].payload);
-    s.Take(committed);
+    if (!s.Take(committed, has_room)) break;
+    ++position;
+    ++count;
     if (position != finished.awaited()) continue;
     s.FinishRun(position);
     finished.Restore();
   }
   s.FinishRun(position);
-  if (!entries.empty()) s.Announce(entries);
+  if (count != 0) s.Announce(entries.first(count));
+  return count;
 }
 
 void Applier::OnInstalled() {
@@ -361,5 +371,6 @@ std::shared_ptr<const store::Snapshot> Applier::PinnedSince(Position position) c
 }
 
 void Applier::DropPins() { state_->pins.Clear(); }
+Pins& Applier::pins() { return state_->pins; }
 
 }  // namespace underway::apply

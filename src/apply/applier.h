@@ -14,6 +14,8 @@
 
 namespace underway::apply {
 
+class Pins;
+
 class Applier {
  public:
   // A large batch is spread over `threads`, the caller included. 0: by the number of cores. Each
@@ -25,7 +27,12 @@ class Applier {
   // Applies consecutive entries, and returns once readers see them all. One thread at a time.
   // Each payload is an encoded effect::Entry.
   // Throws if the disk fails or an entry is newer than this binary: the member must then stop.
-  void Apply(std::span<const Committed> entries);
+  //
+  // It asks `has_room` between steps, and with their bytes before a commit of pieces. At a refusal
+  // it stops early. It returns how many entries it has applied.
+  using HasRoom = std::function<bool(uint64_t bytes)>;
+  size_t Apply(
+      std::span<const Committed> entries, const HasRoom& has_room = [](uint64_t) { return true; });
   // After the store has been replaced by a copy. The same thread.
   void OnInstalled();
 
@@ -47,6 +54,7 @@ class Applier {
   std::shared_ptr<const store::Snapshot> PinnedSince(Position position) const;
   // For a member that takes no new reads.
   void DropPins();
+  Pins& pins();
 
  private:
   struct State;

@@ -44,6 +44,9 @@ class Pieces::Prepared {
   Prepared(const store::Snapshot& snapshot, catalog::CollectionId collection)
       : collection_(collection), layer_(std::make_shared<store::Layer>(snapshot, collection)) {}
 
+  // Of its documents. It must not exceed what the leader found room for, or all would wait.
+  uint64_t bytes() const { return bytes_; }
+
   bool Reaches(uint64_t pieces, const store::Snapshot& snapshot) const {
     return pieces_ == pieces && layer_->Fits(snapshot);
   }
@@ -85,6 +88,7 @@ class Pieces::Prepared {
     size_t first_item;
     size_t end_item;
     store::Totals totals;
+    int64_t bytes = 0;
     bool doomed = false;  // Its document has gone since it was evaluated, so it will be withdrawn.
   };
 
@@ -97,7 +101,8 @@ class Pieces::Prepared {
       RequireFit(write.patch.empty());
       const size_t first_item = layer_->size();
       const bool doomed = !Change(write, step);
-      writes_.push_back({first_item, layer_->size(), TotalsOf(write), doomed});
+      writes_.push_back({first_item, layer_->size(), TotalsOf(write),
+                         std::ssize(write.document.bytes()), doomed});
       Count(writes_.back(), 1);
     }
   }
@@ -130,6 +135,7 @@ class Pieces::Prepared {
   void Count(const Write& write, int64_t times) {
     totals_.count += times * write.totals.count;
     totals_.bytes += times * write.totals.bytes;
+    bytes_ += times * write.bytes;
     doomed_ += write.doomed ? times : 0;
   }
 
@@ -142,6 +148,7 @@ class Pieces::Prepared {
   // They borrow from the layer.
   std::map<uint64_t, effect::Write> oversized_;
   store::Totals totals_;
+  int64_t bytes_ = 0;
   int64_t doomed_ = 0;
 };
 
@@ -167,6 +174,17 @@ void Pieces::Add(const effect::Piece& piece, std::string_view payload, Step& ste
   } else {
     Forget();
   }
+}
+
+uint64_t Pieces::CommitBytes(const store::Snapshot& snapshot) {
+  if (prepared_) return prepared_->bytes();
+  auto& [position, bytes] = measured_;
+  if (std::exchange(position, snapshot.position()) == snapshot.position()) return bytes;
+  bytes = 0;
+  for (uint64_t left = StoredPieces(snapshot); left > 0; --left) {
+    bytes += snapshot.Piece(Number(left - 1)).value_or("").size();
+  }
+  return bytes;
 }
 
 void Pieces::Commit(const effect::Writes& commit, Step& step) {

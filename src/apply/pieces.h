@@ -23,6 +23,8 @@ class Pieces {
   void Add(const effect::Piece& piece, std::string_view payload, store::Step& step);
   // All but `commit`'s own writes, which the step must add. No layer may be settling.
   void Commit(const effect::Writes& commit, store::Step& step);
+  // About what that would add to the memtables.
+  uint64_t CommitBytes(const store::Snapshot& snapshot);
 
   // Gives up the head start, and its memory.
   void Forget();
@@ -31,6 +33,7 @@ class Pieces {
   class Prepared;
 
   std::unique_ptr<Prepared> prepared_;
+  std::pair<Position, uint64_t> measured_;  // The stored pieces' bytes at a position.
 };
 
 }  // namespace underway::apply

@@ -10,6 +10,8 @@ namespace underway::command {
 namespace {
 
 // In ticks. The first leave time to free what no snapshot sees.
+constexpr size_t kIdlePinsAt = 2;
+constexpr size_t kAllPinsAt = 6;
 constexpr size_t kCursorsAt = 9;
 
 }  // namespace
@@ -24,7 +26,17 @@ void SnapshotRelief::Tick() {
     return;
   }
   urgency_ = std::min(urgency_ + 1, kCursorsAt);
-  if (urgency_ == kCursorsAt) service_.cursors().CloseOlderHalf(positions_.front());
+  if (urgency_ < kIdlePinsAt) return;
+  const std::chrono::seconds idle(urgency_ < kAllPinsAt ? 1 << (kAllPinsAt - urgency_) : 0);
+  const size_t pins = service_.member().applier().pins().DropIdle(
+      idle, [&](const store::Snapshot& snapshot) { return store.WantsClosed(snapshot, kFull); });
+  // A young cursor will soon end by itself.
+  const size_t cursors =
+      urgency_ < kCursorsAt ? 0 : service_.cursors().CloseOlderHalf(positions_.front());
+  if (pins + cursors == 0) return;
+  LogWarning(
+      "the disk is nearly full, so {} snapshots and {} cursors that kept old data were ended", pins,
+      cursors);
 }
 
 }  // namespace underway::command

@@ -8,10 +8,10 @@
 
 namespace underway::member {
 
-void StoreMachine::Apply(std::span<const Committed> entries) {
+size_t StoreMachine::ApplyWhile(std::span<const Committed> entries, const HasRoom& has_room) {
   next_to_lead_ ? warmer_.Note(entries) : warmer_.Rest();
   try {
-    applier_.Apply(entries);
+    return applier_.Apply(entries, has_room);
   } catch (const Error& error) {
     if (error.code() != Code::kDataCorruptionDetected) throw;
     // Other damaged files are reported where the store finds them.

@@ -35,7 +35,10 @@ class StoreMachine final : public replica::StateMachine {
   int LeastSetVersion() override { return store_.LeastSetVersion(); }
   void Sync() override { store_.Barrier(); }
   void OnLogSynced(Position position, bool last) override { store_.LimitFlushes(position, last); }
-  void Apply(std::span<const Committed> entries) override;
+  void Apply(std::span<const Committed> entries) override {
+    ApplyWhile(entries, [](uint64_t) { return true; });
+  }
+  size_t ApplyWhile(std::span<const Committed> entries, const HasRoom& has_room) override;
   void SetNextToLead(bool next) override { next_to_lead_ = next; }
   Position Checkpoint(const std::filesystem::path& directory) override;
   std::string ReadCheckpoint(const std::filesystem::path& file, uint64_t offset, size_t size,

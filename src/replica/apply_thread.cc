@@ -26,14 +26,15 @@ size_t BatchLength(std::span<const raft::Entry> entries) {
 
 }  // namespace
 
-void ApplyEntries(std::span<const raft::Entry> entries, History& history, StateMachine& machine) {
+size_t ApplyEntries(std::span<const raft::Entry> entries, History& history, StateMachine& machine,
+                    const StateMachine::HasRoom& has_room) {
   std::vector<Committed> batch;
   std::vector<std::unique_ptr<MemberId>> verified;
   batch.reserve(entries.size());
   for (const raft::Entry& entry : entries) {
-    history = raft::HistoryOf(entry, history);
+    const History own = raft::HistoryOf(entry, batch.empty() ? history : batch.back().history);
     Committed& committed =
-        batch.emplace_back(Committed{.position = entry.position, .history = history});
+        batch.emplace_back(Committed{.position = entry.position, .history = own});
     switch (entry.kind) {
       case raft::EntryKind::kData:
         committed.payload = entry.payload.bytes();
@@ -49,7 +50,9 @@ void ApplyEntries(std::span<const raft::Entry> entries, History& history, StateM
         Fail(Code::kUnsupportedFormat, "log entry {} is newer than this binary", entry.position);
     }
   }
-  machine.Apply(batch);
+  const size_t count = machine.ApplyWhile(batch, has_room);
+  if (count != 0) history = batch[count - 1].history;
+  return count;
 }
 
 ApplyThread::ApplyThread(StateMachine& machine, const History& history, Listener listener)
@@ -127,14 +130,27 @@ void ApplyThread::Work() {
   if (std::exchange(task_, nullptr)) task_done_.set_value(false);
 }
 
+// A flush cannot be given up, so nothing may enter the memtables that would not fit on the disk.
+bool ApplyThread::HasRoom(uint64_t bytes) {
+  if (bytes == 0) return listener_.has_room();
+  runtime::DiskLedger& ledger = machine_.ledger();
+  const bool fits =
+      ledger.Room(runtime::Claim::kFlushes) >= ledger.need(runtime::Claim::kFlushes) + bytes;
+  ledger.SetNeed(runtime::Claim::kWrites, fits ? 0 : bytes);
+  return fits;
+}
+
 void ApplyThread::Apply(std::span<const raft::Entry> entries) {
+  const auto has_room = [this](uint64_t bytes) { return HasRoom(bytes); };
   while (!entries.empty() && !stopping_) {
-    if (!listener_.has_room()) {
+    const auto batch = entries.first(BatchLength(entries));
+    const bool begins = has_room(0) && listener_.may_reach(batch.back().position);
+    const size_t count = begins ? ApplyEntries(batch, history_, machine_, has_room) : 0;
+    if (count == 0) {
       std::this_thread::sleep_for(kRoomPollInterval);
       continue;
     }
-    const size_t count = BatchLength(entries);
-    ApplyEntries(entries.first(count), history_, machine_);
+    machine_.ledger().Grow();  // After a kill, the disk may be full by the next start.
     listener_.applied(entries.first(count));
     entries = entries.subspan(count);
   }

@@ -15,8 +15,11 @@
 
 namespace underway::replica {
 
-// `history` is that of the entry before the first, and becomes that of the last.
-void ApplyEntries(std::span<const raft::Entry> entries, History& history, StateMachine& machine);
+// `history` is that of the entry before the first, and becomes that of the last that it has
+// applied. Returns their number. See StateMachine::ApplyWhile.
+size_t ApplyEntries(
+    std::span<const raft::Entry> entries, History& history, StateMachine& machine,
+    const StateMachine::HasRoom& has_room = [](uint64_t) { return true; });
 
 class ApplyThread {
  public:
@@ -24,8 +27,10 @@ class ApplyThread {
     // After each batch. Only its last entry can be a configuration.
     std::function<void(std::span<const raft::Entry>)> applied;
     std::function<void(const std::exception&)> failed;
-    // Before each batch, which waits until the disk has room for its effects.
+    // Before each step, which waits until the disk has room for its effects.
     std::function<bool()> has_room = [] { return true; };
+    // Before each batch, with its last position.
+    std::function<bool(Position)> may_reach = [](Position) { return true; };
   };
 
   // `history` is the log's at the machine's position. A store of an old release does not know it.
@@ -47,6 +52,7 @@ class ApplyThread {
 
  private:
   void Work();
+  bool HasRoom(uint64_t bytes);
   void Apply(std::span<const raft::Entry> entries);
 
   StateMachine& machine_;

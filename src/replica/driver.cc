@@ -93,17 +93,27 @@ Driver::Driver(Options options, StateMachine& machine)
                [this](const Channel& channel) { ServeCopies(channel, checkpoints_, resources_); }}),
       relay_(options_.self, transport_, std::bind_front(&Driver::Receive, this)),
       node_(NodeOptions(options_, machine), recovery_.node, transport_),
+      log_reserve_(Directory(options_.directory).LogIsApart() ? Directory(options_.directory).log
+                                                              : ""),
       writer_(std::move(recovery_.log), mark_,
               {.persisted =
                    [this](uint64_t id) {
                      node_.TellIf([id](raft::Node& node) { return node.OnPersisted(id); });
                    },
                .failed = options_.halt,
-               .make_room = [&machine] { return machine.ledger().Draw(runtime::Claim::kLog, 0); }}),
+               .make_room =
+                   [this, &machine] {
+                     return log_reserve_.Release() ||
+                            machine.ledger().Draw(runtime::Claim::kLog, 0);
+                   }}),
       apply_(machine, recovery_.node.log.HistoryAt(recovery_.node.applied),
              {.applied = [this](auto entries) { OnApplied(entries); },
               .failed = options_.halt,
-              .has_room = [this] { return retention_.HasRoomToApply(); }}),
+              .has_room = [this] { return retention_.HasRoomToApply(); },
+              .may_reach =
+                  [this](Position last) {
+                    return log_reserve_.AllowsApplyAhead() || last <= node_.status().durable;
+                  }}),
       loader_("log-read", 2),
       resources_{options_, Directory(options_.directory), machine, node_, writer_, threads_},
       checkpoints_(resources_),
@@ -111,7 +121,7 @@ Driver::Driver(Options options, StateMachine& machine)
                 [this](auto log, Position applied) { OnInstalled(std::move(log), applied); }),
       reads_(waits_),
       tracker_(options_, transport_),
-      retention_(resources_, checkpoints_, tracker_),
+      retention_(resources_, checkpoints_, tracker_, log_reserve_),
       applied_(recovery_.node.applied),
       replay_to_(recovery_.node.log.last().position),
       nonce_(recovery_.node.nonce),

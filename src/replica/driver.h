@@ -86,6 +86,7 @@ class Driver {
   Transport transport_;
   Relay relay_;
   SharedNode node_;
+  LogReserve log_reserve_;
   log::Writer writer_;
   ApplyThread apply_;
   Pool loader_;

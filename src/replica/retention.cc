@@ -117,8 +117,7 @@ Position Retention::HeldByAll() const {
 // Copies of deleted documents leave the room to free those. If that is lacking, they get a trickle.
 Room Retention::MeasureRoom(uint64_t unapplied) const {
   const auto within = [&](uint64_t bytes, Claim claim) {
-    const uint64_t log_disk =
-        resources_.options.free_bytes(resources_.directory.log) + resources_.history.bytes();
+    const uint64_t log_disk = FreeOnLogDisk() + resources_.history.bytes();
     if (resources_.directory.LogIsApart()) {
       bytes = std::min(bytes, runtime::DiskLedger::RoomIn(log_disk, claim));
     }
@@ -135,6 +134,7 @@ void Retention::MeasureSpace(const raft::Status& status) {
   inflow_.Add(earlier < status.durable ? log->BytesAfter(earlier) : 0);
   resources_.machine.UpdateLedger();
   ledger_.Replenish();
+  log_reserve_.Replenish();
   flushable_bytes_ = FlushableBytes();
   const uint64_t unapplied = log->BytesAfter(status.applied);
   const uint64_t old_log = log->BytesAfter(0) - unapplied + resources_.history.bytes();
@@ -147,7 +147,7 @@ void Retention::MeasureSpace(const raft::Status& status) {
   const uint64_t coming = inflow_.ReserveBytes();
   const uint64_t owed = coming + 2 * unapplied;
   const auto lacks = [&](Claim claim) {
-    const uint64_t log_disk = resources_.options.free_bytes(resources_.directory.log);
+    const uint64_t log_disk = FreeOnLogDisk();
     return ledger_.Room(claim) <= owed || runtime::DiskLedger::RoomIn(log_disk, claim) <= coming;
   };
   while (lacks(Claim::kOldLog) && resources_.history.Shrink(0, INT64_MAX)) {
@@ -182,6 +182,10 @@ bool Retention::HasRoomToApply() {
     flushable = FlushableBytes();
   }
   return ledger_.need(Claim::kFlushes) < flushable;
+}
+
+uint64_t Retention::FreeOnLogDisk() const {
+  return resources_.options.free_bytes(resources_.directory.log) + log_reserve_.bytes();
 }
 
 uint64_t Retention::KeptBytes() const {

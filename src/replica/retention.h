@@ -17,6 +17,7 @@
 #pragma once
 
 #include "replica/copy/checkpoints.h"
+#include "replica/log_reserve.h"
 #include "replica/resources.h"
 #include "replica/space.h"
 #include "replica/status_tracker.h"
@@ -32,8 +33,12 @@ class Retention {
   // The most log that a restart replays, give or take one flush.
   static constexpr uint64_t kReplayBytes = uint64_t{384} << 20;
 
-  Retention(Resources& resources, Checkpoints& checkpoints, StatusTracker& tracker)
-      : resources_(resources), checkpoints_(checkpoints), tracker_(tracker) {}
+  Retention(Resources& resources, Checkpoints& checkpoints, StatusTracker& tracker,
+            LogReserve& log_reserve)
+      : resources_(resources),
+        checkpoints_(checkpoints),
+        tracker_(tracker),
+        log_reserve_(log_reserve) {}
 
   // Blocks until the task threads stop.
   void Run();
@@ -54,6 +59,7 @@ class Retention {
   void InBackground(const char* name, std::atomic<bool>& running, std::function<void()> work);
   void FreeDeleted();
   uint64_t FlushableBytes() const;
+  uint64_t FreeOnLogDisk() const;
   uint64_t KeptBytes() const;
   Room MeasureRoom(uint64_t unapplied) const;
   void MeasureSpace(const raft::Status& status);
@@ -65,6 +71,7 @@ class Retention {
   Resources& resources_;
   Checkpoints& checkpoints_;
   StatusTracker& tracker_;
+  LogReserve& log_reserve_;
   runtime::DiskLedger& ledger_ = resources_.machine.ledger();
   std::atomic<bool> sweeping_ = false;  // FreeDeleted is finding work on a full disk.
   Clock::time_point freed_at_ = Clock::now();

@@ -57,6 +57,13 @@ class StateMachine {
 
   // Applies consecutive entries, and returns once readers see them all. The apply thread.
   virtual void Apply(std::span<const Committed> entries) = 0;
+  // The same, but it may ask `has_room` on the way, with the bytes that are due if it knows them.
+  // It stops at a refusal, and returns how many entries it has applied.
+  using HasRoom = std::function<bool(uint64_t bytes)>;
+  virtual size_t ApplyWhile(std::span<const Committed> entries, const HasRoom& /*has_room*/) {
+    Apply(entries);
+    return entries.size();
+  }
 
   // Whether this member would be the first to stand if the leader were lost. Any thread.
   virtual void SetNextToLead(bool /*next*/) {}

@@ -95,11 +95,19 @@ uint64_t DiskLedger::RoomIn(uint64_t available, Claim claim) {
   return Beyond(available, Margin(claim));
 }
 
+uint64_t DiskLedger::WantedReserve() const {
+  const uint64_t steps = (Line(Claim::kCompactions) + RewriteBytes()) / kReserveStepBytes + 1;
+  return steps * kReserveStepBytes;
+}
+
+void DiskLedger::Grow() {
+  if (WantedReserve() > std::max(+reserved_, +last_wanted_)) Replenish();
+}
+
 void DiskLedger::Replenish() {
   if (reserve_file_.empty()) return;
   const std::lock_guard lock(reserve_mutex_);
-  const uint64_t steps = (Line(Claim::kCompactions) + RewriteBytes()) / kReserveStepBytes + 1;
-  const uint64_t wanted = steps * kReserveStepBytes;
+  const uint64_t wanted = last_wanted_ = WantedReserve();
   if (wanted > reserved_) {
     const uint64_t possible = reserved_ + Beyond(available_(), kUnreservedBytes);
     if (possible > reserved_) Resize(std::min(wanted, possible));

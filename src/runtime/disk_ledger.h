@@ -81,6 +81,8 @@ class DiskLedger {
   void SetLargestTable(uint64_t bytes) { largest_table_ = bytes; }
   // Brings the reserve to that size, as far as the disk allows. Call it a few times a second.
   void Replenish();
+  // The same if the reserve must be larger than that last tried to make it. Otherwise cheap.
+  void Grow();
   // After a write of `bytes` found the disk full: frees that much of the reserve, unless an earlier
   // claim needs it. Returns whether the write is worth another try.
   bool Draw(Claim claim, uint64_t bytes);
@@ -96,6 +98,7 @@ class DiskLedger {
   const Account& account(Claim claim) const { return accounts_[static_cast<size_t>(claim)]; }
   uint64_t SweepBytes() const;
   uint64_t RewriteBytes() const;
+  uint64_t WantedReserve() const;
   uint64_t HeldAfter(Claim claim) const;
   uint64_t RoomWith(Claim claim, uint64_t more) const;
   bool Resize(uint64_t bytes);  // The caller holds the lock.
@@ -107,6 +110,7 @@ class DiskLedger {
   std::atomic<Pressure> pressure_ = Pressure::kNone;
   std::mutex reserve_mutex_;
   std::atomic<uint64_t> reserved_ = 0;
+  std::atomic<uint64_t> last_wanted_ = 0;
 };
 
 }  // namespace underway::runtime

@@ -14,6 +14,7 @@ using runtime::Pressure;
 
 // Less dropped data is not worth anyone's snapshot.
 constexpr uint64_t kLeastPinnedBytes = 4 << 20;
+constexpr auto kSearchInterval = std::chrono::seconds(5);
 constexpr auto kFlushInterval = std::chrono::seconds(5);  // Unless the disk is full.
 
 }  // namespace
@@ -76,6 +77,16 @@ void Sweep::Flush(Database& database, std::span<const engine::SweptFamily> famil
   next_flush_ = Clock::now() + kFlushInterval;
 }
 
+// RocksDB can leave the output of a failed compaction until its next search of the directory, which
+// is hours away unless deletions are turned on anew.
+void Sweep::RemoveOrphans(Database& database) {
+  if (Clock::now() < next_search_ || database.stopped()) return;
+  next_search_ = Clock::now() + kSearchInterval;
+  if (database.db().DisableFileDeletions().ok()) {
+    database.db().EnableFileDeletions(/*force=*/false).PermitUncheckedError();
+  }
+}
+
 bool Sweep::Step(const std::function<uint64_t()>& room, Pressure pressure) {
   std::shared_ptr<const Snapshot> snapshot = store_.Current();
   const std::shared_ptr<Database> database = snapshot->database_;
@@ -97,6 +108,7 @@ bool Sweep::Step(const std::function<uint64_t()>& room, Pressure pressure) {
     pressure_ = pressure;
   };
   const engine::Sweeper::Round round{pressure, room, on_pinned};
+  if (pressure == Pressure::kFull) RemoveOrphans(*database);
   Flush(*database, families, round);
   return database->Sweep(families, round);
 }

@@ -28,6 +28,7 @@ class Sweep {
  private:
   static std::vector<engine::SweptFamily> Describe(const Snapshot& snapshot);
   bool JobsLackRoom(const Snapshot& snapshot) const;
+  void RemoveOrphans(Database& database);
   void Flush(Database& database, std::span<const engine::SweptFamily> families,
              const engine::Sweeper::Round& round);
 
@@ -35,6 +36,7 @@ class Sweep {
   Reclaimer& reclaimer_;
   uint64_t piled_ = 0;  // Entries that it has flushed onto a high level 0.
   Deadline next_flush_;
+  Deadline next_search_;  // For orphans.
 
   mutable std::mutex mutex_;
   const Database* pinned_in_ = nullptr;

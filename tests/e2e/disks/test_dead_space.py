@@ -5,6 +5,7 @@ import os
 import pytest
 from harness import underway, wait_until
 from own_disk import fill, own_disk, refuses_inserts, table_bytes
+from pymongo.errors import CursorNotFound, OperationFailure
 from replica_tools import FaultyDisk, await_note
 from statement_tools import SMALL_ATOMIC, running
 
@@ -43,6 +44,25 @@ def test_old_versions_of_documents_that_became_smaller_are_freed(loaded):
     disk.fail("tiny", "")
     await_freed(member)
     assert list(member.client.shop.scans.find()) == [{"_id": i} for i in range(COUNT)]
+
+
+@pytest.mark.parametrize("change", [shrink, lambda collection: collection.drop()])
+def test_snapshots_and_cursors_end_once_they_keep_a_disk_full(loaded, change):
+    member, disk = loaded
+    collection = member.client.shop.scans
+    with member.client.start_session(snapshot=True) as session:
+        collection.find_one(session=session)
+        cursor = collection.find(batch_size=2)
+        next(cursor)
+        change(collection)
+        assert "pdf" in collection.find_one(session=session)
+        disk.fail("tiny", "")
+        await_freed(member)
+        with pytest.raises(OperationFailure) as ended:
+            collection.find_one(session=session)
+        assert ended.value.code == 239
+        with pytest.raises(CursorNotFound):
+            list(cursor)
 
 
 def test_a_statement_job_that_waits_for_space_keeps_none(loaded):

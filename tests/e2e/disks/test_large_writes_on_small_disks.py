@@ -39,6 +39,26 @@ def test_an_update_that_would_overrun_the_disk_changes_nothing(make_set):
         assert invoices.update_many({"_id": {"$lt": 10}}, change).modified_count == 10
 
 
+def test_a_follower_waits_with_a_large_change_that_it_could_not_flush(make_set):
+    members = make_set(3, ["--cache-mb", 16], start=False)
+    small = members.members[2]
+    with own_disk(small, 700):
+        members.start()
+        if members.leader() is small:
+            small.client.admin.command("replSetStepDown", 600)
+        invoices = members.client.shop.invoices
+        invoices.insert_many({"_id": i} for i in range(400))
+        members.wait_until_caught_up()
+        other = small.dir / "other"
+        with other.open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, 592 << 20)
+        invoices.update_many({}, {"$set": {"logo": os.urandom(100_000)}})
+        await_measurement(members.leader())
+        other.unlink()
+        assert small.running
+        members.wait_until_caught_up()
+
+
 def test_a_delete_whose_images_do_not_fit_is_refused_and_a_smaller_one_runs(make_set):
     members = make_set(1, ["--cache-mb", 16], start=False)
     [member] = members.members

@@ -1,6 +1,8 @@
 """On a disk that really fills, the reserve keeps the log, flushes and deletes working."""
 
 import os
+import shutil
+import subprocess
 
 import pytest
 from harness import wait_until
@@ -82,3 +84,25 @@ def test_a_follower_whose_disk_is_too_small_waits_and_goes_on_when_it_has_room(m
         other.unlink()
         members.wait_until_caught_up()
         assert small.running
+
+
+def test_a_log_whose_own_disk_fills_at_once_is_flushed_and_trimmed(make_set):
+    members = make_set(3, flags=["--cache-mb", 1024], start=False)
+    small = members.members[2]
+    with own_disk(small, 800, "log"):
+        members.start()
+        if members.leader() is small:
+            small.client.admin.command("replSetStepDown", 600)
+
+        def write(times):
+            for _ in range(times):
+                members.client.shop.scans.replace_one({}, {"b": os.urandom(400_000)}, upsert=True)
+
+        write(250)
+        members.wait_until_caught_up()
+        size = shutil.disk_usage(small.dir / "log").used
+        subprocess.run(
+            ["mount", "-o", f"remount,size={size + 300_000}", small.dir / "log"], check=True
+        )
+        write(25)
+        members.wait_until_caught_up()

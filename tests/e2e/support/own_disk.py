@@ -10,9 +10,10 @@ OUT_OF_DISK_SPACE = 14031
 
 
 @contextlib.contextmanager
-def own_disk(member, megabytes):
-    member.dir.mkdir(parents=True, exist_ok=True)
-    command = ["mount", "-t", "tmpfs", "-o", f"size={megabytes}m,mode=700", "tmpfs", member.dir]
+def own_disk(member, megabytes, part=""):
+    place = member.dir / part
+    place.mkdir(parents=True, exist_ok=True)
+    command = ["mount", "-t", "tmpfs", "-o", f"size={megabytes}m,mode=700", "tmpfs", place]
     if subprocess.run(command, capture_output=True, check=False).returncode != 0:
         pytest.skip("it needs the right to mount")
     try:
@@ -20,7 +21,7 @@ def own_disk(member, megabytes):
     finally:
         if member.running:
             member.kill()
-        subprocess.run(["umount", "--lazy", member.dir], check=True)
+        subprocess.run(["umount", "--lazy", place], check=True)
 
 
 def table_bytes(member):

@@ -1,4 +1,5 @@
 // Compactions on a disk that is nearly full.
+#include <fstream>
 #include <thread>
 
 #include "support/faulty_disk.h"
@@ -84,6 +85,13 @@ TEST_F(FreeDeletedTest, ASnapshotKeepsNoCollectionThatWasCreatedAfterIt) {
   EXPECT_FALSE(store().FreeGarbage());
   during.reset();
   EXPECT_TRUE(store().FreeGarbage());
+}
+
+TEST_F(FreeDeletedTest, ATableThatACompactionLeftBehindIsRemoved) {
+  const std::filesystem::path orphan = path() / "generation-1" / "000002.sst";
+  std::ofstream(orphan) << "output";
+  ASSERT_TRUE(std::filesystem::exists(orphan));
+  while (std::filesystem::exists(orphan)) FreeAll();
 }
 
 // Tables that follow each other, or that all overlap.
