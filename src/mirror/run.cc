@@ -31,8 +31,7 @@ class Runner {
  public:
   Runner(const Set& source, const Set& target, const Control& control, const Options& options,
          const Display& display, const std::stop_token& stop)
-      : options_(options),
-        display_(display),
+      : display_(display),
         stop_(stop),
         own_(control),
         control_(control),
@@ -264,7 +263,6 @@ class Runner {
     reporter_.Report(std::move(status), as_of_ms_);
   }
 
-  const Options& options_;
   const Display& display_;
   const std::stop_token stop_;
   const Control own_;  // As this process took it.

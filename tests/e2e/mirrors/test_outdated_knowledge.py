@@ -4,11 +4,13 @@ import contextlib
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 from harness import wait_until
 from mirror_tools import assert_equal, watched_mirror
 from mongodb import WITH_FAIL_POINTS, MongoSet, fail_point
+from replica_tools import preload
 
 SLOW_BUILD = {"indexes": [{"name": "n", "key": {"n": 1}}], "docsPerSecond": 1, "wait": False}
 
@@ -195,3 +197,22 @@ def test_a_drop_of_a_database_that_mongodb_refuses_leaves_its_views(make_set, ma
         mirror.finish()
     assert tried.is_set()
     assert sorted(target.client.shop.list_collection_names()) == ["c", "view"]
+
+
+def test_a_step_of_runs_clock_does_not_stall_the_finish(
+    make_set, make_mirror, monkeypatch, tmp_path
+):
+    """KB1273"""
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    source.client.shop.c.insert_one({})
+    shift, process = tmp_path / "shift", SimpleNamespace(set=source, env={})
+    shift.symlink_to("0")
+    preload(process, "fast_clock")
+    with monkeypatch.context() as patch:
+        for name, value in (process.env | {"CLOCK_SHIFT": str(shift)}).items():
+            patch.setenv(name, value)
+        mirror = make_mirror(source, target).start()
+    mirror.following()
+    shift.unlink()  # An hour ahead.
+    mirror.finish()
+    assert_equal(mirror)

@@ -1,0 +1,11 @@
+# KB1257: `finish` cut MongoDB's statements short and aborted its builds
+
+An independent, model-run check of 0.6.0 found it. An `updateMany` failed with error 371 in its middle, a build was aborted, and `finish` exited with 0.
+
+**Cause.** The mirror looked only for Underway's jobs.
+
+**Fix.** Before the pause, `LongWrites` reads `$currentOp`. It waits for any build, and for any write whose operation id it sees twice, half a second apart.
+That covers every database, as the block does. A write that begins after the first of those looks can still be cut short, and fails openly. On a busy source a
+finish takes half a second longer, outside its pause.
+
+**Test.** `test_a_finish_waits_for_what_mongodbs_block_would_cut_short` in `tests/e2e/mirrors/test_outdated_knowledge.py`.
