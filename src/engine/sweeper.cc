@@ -21,6 +21,7 @@ constexpr uint64_t kLeastTableBytes = 256 << 10;
 constexpr uint64_t kMostInputBytes = uint64_t{2} << 30;
 // Of a table that hides nothing in others. Snapshots may have left old versions within it.
 constexpr double kLeastRank = 1e-9;
+constexpr double kMiB = 1 << 20;
 
 struct Plan {
   std::string table;
@@ -94,6 +95,7 @@ class Survey {
                                 : bytes_ * tombstones / std::max(entries - tombstones, 1.0);
     }
     dead_ = std::clamp(dead_, 0.0, bytes_);
+    is_upper_bound_ = family.overwrites && !family.live_value_bytes;
   }
 
   const rocksdb::ColumnFamilyMetaData& tables() const { return tables_; }
@@ -110,12 +112,13 @@ class Survey {
   }
 
   bool IsWasteful(Pressure pressure) const {
-    constexpr double kMiB = 1 << 20;
     const double live = bytes_ - dead_;
     if (pressure == Pressure::kFull) return dead_ > std::max(0.05 * live, 2 * kMiB);
     if (pressure == Pressure::kTight) return dead_ > std::max(0.1 * live, 16 * kMiB);
     return dead_ > std::max(0.25 * live, 128 * kMiB);
   }
+
+  bool IsWorthSnapshots() const { return dead_ > (is_upper_bound_ ? 64 : 2) * kMiB; }
 
   // The share of the entries in its compaction that this table may make dead.
   double Rank(int level, const rocksdb::SstFileMetaData& table, const Plan& plan,
@@ -163,6 +166,7 @@ class Survey {
   rocksdb::TablePropertiesCollection properties_;
   double bytes_ = 0;
   double dead_ = 0;  // Of those. It may count what snapshots still see.
+  bool is_upper_bound_ = false;
 };
 
 }  // namespace
@@ -232,7 +236,7 @@ rocksdb::SequenceNumber Sweeper::Consider(rocksdb::DB& db, const SweptFamily& fa
               in_pieces, rank, table.name};
     }
   }
-  return wasteful ? top.second : 0;
+  return survey.IsWorthSnapshots() ? top.second : 0;
 }
 
 void Sweeper::Run(rocksdb::DB& db, const Choice& choice, const Round& round) {

@@ -107,13 +107,14 @@ void DiskLedger::Grow() {
 void DiskLedger::Replenish() {
   if (reserve_file_.empty()) return;
   const std::lock_guard lock(reserve_mutex_);
-  const uint64_t wanted = last_wanted_ = WantedReserve();
+  const uint64_t wanted = WantedReserve();
   if (wanted > reserved_) {
     const uint64_t possible = reserved_ + Beyond(available_(), kUnreservedBytes);
     if (possible > reserved_) Resize(std::min(wanted, possible));
   } else if (wanted < reserved_ && Room(Claim::kOldLog) == 0) {
     Resize(wanted);  // Otherwise it would shrink and grow again with every flush.
   }
+  last_wanted_ = wanted;
 }
 
 bool DiskLedger::Draw(Claim claim, uint64_t bytes) {

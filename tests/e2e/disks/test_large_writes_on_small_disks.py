@@ -114,3 +114,12 @@ def test_a_statement_job_that_waits_for_space_can_be_ended(lone, end):
     else:
         underway("jobs", "abort", running(members.leader())["id"], "--uri", members.uri, timeout=60)
     wait_until(lambda: not running(members.leader()), "the job to end")
+
+
+def test_a_delete_job_whose_sort_has_no_room_walks_by_id(lone):
+    _, shop, fill_disk = lone
+    shop.long_ids.create_index("n")
+    shop.long_ids.insert_many({"_id": f"{i}".ljust(8000, "x"), "n": i % 7} for i in range(7000))
+    fill_disk()
+    deleted = shop.long_ids.delete_many({"n": {"$gte": 0}}, hint="n_1", comment="runAsJob")
+    assert deleted.deleted_count == 7000

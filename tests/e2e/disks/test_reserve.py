@@ -53,6 +53,15 @@ def test_a_member_that_stops_right_after_a_load_keeps_the_room_to_rewrite_it(mak
         wait_until(lambda: table_bytes(member) < stored * 0.95, "space to be freed")
 
 
+def test_the_reserve_covers_a_write_once_it_is_acknowledged(make_set):
+    members = make_set(1, flags=["--cache-mb", 1024])
+    reserve = members.members[0].dir / "RESERVE"
+    for count in range(1, 50):
+        members.client.shop.scans.insert_one({"b": os.urandom(400_000)})
+        unflushed = (count - 3) * 400_000  # The term's first flush may take a few.
+        assert reserve.stat().st_size > (12 << 20) + 2 * unflushed
+
+
 def test_a_flush_fits_on_a_disk_that_another_program_has_filled(make_set):
     members = make_set(1, flags=["--cache-mb", 1024], start=False)
     [member] = members.members

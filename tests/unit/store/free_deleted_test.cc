@@ -68,6 +68,28 @@ TEST_F(FreeDeletedTest, OldVersionsThatASnapshotKeptInTheLastLevelGoOnceItCloses
   EXPECT_EQ(db_->Documents(kNs).size(), kDocuments);
 }
 
+TEST_F(FreeDeletedTest, ASnapshotIsInTheWayOfDeletesThatAreASmallShare) {
+  for (int part = 1; part < 20; ++part) Fill(part * kDocuments, kDocuments, 10'000);
+  store().Barrier();
+  const auto snapshot = db_->Current();
+  for (int id = 0; id < 300; ++id) db_->Delete(kNs, std::to_string(id));
+  FreeAll();
+  EXPECT_TRUE(store().WantsClosed(*snapshot, runtime::Pressure::kTight));
+}
+
+TEST_F(FreeDeletedTest, ATightDiskFreesOnlyWhatIsWorthIt) {
+  const auto step = [&](runtime::Pressure pressure) {
+    return store().FreeDeleted([] { return UINT64_MAX; }, pressure);
+  };
+  Fill(kDocuments, 200, 100'000);
+  DeleteHalf();
+  store().Barrier();
+  EXPECT_FALSE(step(runtime::Pressure::kTight));
+  for (int id = kDocuments; id < kDocuments + 200; ++id) db_->Delete(kNs, std::to_string(id));
+  EXPECT_FALSE(step(runtime::Pressure::kNone));
+  while (table_bytes() > full_bytes_) step(runtime::Pressure::kTight);
+}
+
 TEST_F(FreeDeletedTest, AStoreOfLiveDataIsLeftAloneAndSoAreItsSnapshots) {
   const auto snapshot = db_->Current();
   Fill(kDocuments, kDocuments, 10'000);
