@@ -160,6 +160,9 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
 };
 
 // Writes back as it goes, one transfer at a time.
+//
+// Linux reports a failed writeback once, and then takes the pages for clean. So this keeps that
+// failure, and the file never syncs.
 class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
  public:
   PacedWriter(std::unique_ptr<FSWritableFile> file, const MissRate& misses,
@@ -194,7 +197,7 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
   }
 
   IOStatus Sync(const IOOptions& options, IODebugContext* debug) override {
-    const auto sync = [&] { return target()->Sync(options, debug); };
+    const auto sync = [&] { return KeepFailure(target()->Sync(options, debug)); };
     Task* task = Task::Current();
     if (task == nullptr) return sync();
     IOStatus status;
@@ -203,16 +206,30 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
     return status;
   }
 
+  IOStatus Fsync(const IOOptions& options, IODebugContext* debug) override {
+    return KeepFailure(target()->Fsync(options, debug));
+  }
+
   IOStatus RangeSync(uint64_t /*offset*/, uint64_t /*size*/, const IOOptions& /*options*/,
                      IODebugContext* /*debug*/) override {
     return IOStatus::OK();
   }
 
  private:
+  IOStatus KeepFailure(const IOStatus& writeback) {
+    if (lost_.ok() && !writeback.ok()) {
+      lost_ = writeback;
+      lost_.SetDataLoss(true);
+    }
+    return lost_;
+  }
+
   // Each RangeSync waits for the one before, so a second one waits for the first.
   IOStatus WriteBack(const IOOptions& options, IODebugContext* debug) {
     const uint64_t from = std::exchange(sent_, size_);
-    const auto send = [&] { return target()->RangeSync(from, size_ - from, options, debug); };
+    const auto send = [&] {
+      return KeepFailure(target()->RangeSync(from, size_ - from, options, debug));
+    };
     Task* task = Task::Current();
     if (task == nullptr) return send();
     IOStatus status;
@@ -231,6 +248,7 @@ class PacedWriter : public rocksdb::FSWritableFileOwnerWrapper {
   uint64_t size_ = 0;
   uint64_t sent_ = 0;  // To the disk.
   uint64_t due_ = 0;   // The size at which to send more.
+  IOStatus lost_;      // The first failed writeback.
 };
 
 class PacedFiles : public rocksdb::FileSystemWrapper {

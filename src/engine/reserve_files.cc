@@ -20,7 +20,9 @@ class File : public rocksdb::FSWritableFileOwnerWrapper {
                    : target()->Append(data, options, debug);
     };  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): the status owns its message.
     IOStatus status = write();
-    while (status.IsNoSpace() && ledger_.Draw(Claim::kFlushes, data.size())) {
+    // A failed writeback has lost earlier bytes, which writing these again would not bring back.
+    while (status.IsNoSpace() && !status.GetDataLoss() &&
+           ledger_.Draw(Claim::kFlushes, data.size())) {
       torn_ = true;
       status = write();
     }

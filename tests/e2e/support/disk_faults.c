@@ -4,6 +4,8 @@
 // While it holds "hang TEXT", their syncs do not return. While it holds "read TEXT", their reads
 // fail, and with "sect TEXT" only reads of their middle byte. With "tiny TEXT", the disk that holds
 // a directory reports 16 MiB free. With "drip TEXT", their tables are read at 4 MB/s.
+// With "thin TEXT", one writeback of a table finds no space, and its bytes are lost. That fault
+// removes the file that names it.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -32,6 +34,12 @@ static int Fails(const char* kind, int fd, int error) {
   return 1;
 }
 
+static int IsTable(int fd) {
+  char link[64], path[512] = "";
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  return readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".sst") != NULL;
+}
+
 static int SyncFails(int fd) {
   while (Fails("hang", fd, 0)) usleep(1000);
   return Fails("sync", fd, EIO);
@@ -40,6 +48,16 @@ static int SyncFails(int fd) {
 int fsync(int fd) { return SyncFails(fd) ? -1 : NEXT(fsync)(fd); }
 
 int fdatasync(int fd) { return SyncFails(fd) ? -1 : NEXT(fdatasync)(fd); }
+
+int sync_file_range(int fd, off64_t offset, off64_t size, unsigned int flags) {
+  if (size < 4096 || !Fails("thin", fd, 0) || !IsTable(fd) || unlink(getenv("DISK_FAULT")) != 0) {
+    return NEXT(sync_file_range)(fd, offset, size, flags);
+  }
+  static const char kHole[4096];
+  NEXT(pwrite)(fd, kHole, sizeof kHole, offset);
+  errno = ENOSPC;
+  return -1;
+}
 
 ssize_t write(int fd, const void* bytes, size_t size) {
   return Fails("full", fd, ENOSPC) ? -1 : NEXT(write)(fd, bytes, size);
