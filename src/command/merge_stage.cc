@@ -7,6 +7,7 @@
 #include "aggregate/views.h"
 #include "bson/builder.h"
 #include "bson/json.h"
+#include "bson/key.h"
 #include "catalog/change.h"
 #include "collation/collator.h"
 #include "expr/arena.h"
@@ -14,7 +15,6 @@
 #include "store/snapshot.h"
 #include "update/stored.h"
 #include "update/update.h"
-#include "write/transaction.h"
 
 namespace underway::command {
 namespace {
@@ -25,12 +25,21 @@ constexpr Code kNoMatchingDocument{13113};
 constexpr Code kBadOnValue{51132};
 constexpr Code kBadModes{51181};
 constexpr Code kNoUniqueIndex{51183};
+constexpr size_t kMostHeldBytes = 4 << 20;
 
 bson::Value ValueAt(bson::View document, std::string_view path) {
   const auto [name, rest] = filter::SplitPath(path);
   const bson::Value value = document[name];
   if (!rest) return value;
   return value.is(Type::kDocument) ? ValueAt(value.AsView(), *rest) : bson::Value();
+}
+
+// Whether both have the same values at `path`. It compares an array on the way as a whole.
+bool SameAt(bson::View a, bson::View b, std::string_view path) {
+  const auto [name, rest] = filter::SplitPath(path);
+  if (rest && a[name].is(Type::kDocument) && b[name].is(Type::kDocument))
+    return SameAt(a[name].AsView(), b[name].AsView(), *rest);
+  return a[name].Identical(b[name]);
 }
 
 std::string_view OneOf(const Arguments& options, std::string_view name,
@@ -162,49 +171,49 @@ bson::Document MergeStage::Matched(bson::View old, bson::View result) const {
       .Apply(old, {});
 }
 
+bool MergeStage::MatchesAlike(bson::View a, bson::View b) const {
+  return std::ranges::all_of(on_, [&](std::string_view path) { return SameAt(a, b, path); });
+}
+
 MergeStage::Writes MergeStage::Merge(std::span<const bson::Document> results,
                                      const std::shared_ptr<const store::Snapshot>& snapshot,
                                      Operation& op) const {
-  struct Slot {
-    std::optional<bson::Document> document;
-    bool is_stored = false;
-    bool is_changed = false;
-  };
-  std::vector<Slot> slots;
-  absl::flat_hash_map<std::string, size_t> slot_of;
-  size_t bytes = 0;
+  Writes writes;
+  absl::flat_hash_map<std::string, size_t> insert_by_match;
+  // By `_id`, since results can match one document by different elements of an array.
+  absl::flat_hash_map<std::string, size_t> last_update_by_id;
   const collation::Collator* const collator = MatchingCollator(*snapshot);
-  for (bson::Document result : results) {
+  for (size_t bytes = 0; writes.results < results.size() && bytes < kMostHeldBytes;) {
+    bson::Document result = results[writes.results++];
     if (on_.contains("_id") && result["_id"].missing()) result = update::ForInsert(result);
     const bson::Document spec = FilterFor(result);
-    const auto [place, is_first] =
-        slot_of.try_emplace(collation::Key(spec.view().AsDocument(), collator), slots.size());
-    Slot& slot = is_first ? slots.emplace_back() : slots[place->second];
-    if (is_first) {
-      const auto filter = filter::Filter::Parse(spec, variables_.Collated(collator));
-      const auto plan = query::Open(
-          snapshot, ns_, {.filter = &filter, .limit = 1, .any_order = true, .collator = collator});
-      if (const auto stored = plan->Next(op)) slot = {bson::Document(*stored), true};
-    } else if (slot.document) {
-      bytes -= slot.document->bytes().size();
+    std::string match = collation::Key(spec.view().AsDocument(), collator);
+    if (const auto inserted = insert_by_match.find(match); inserted != insert_by_match.end()) {
+      bson::Document& document = writes.inserts[inserted->second];
+      const bson::Document old = std::exchange(document, Matched(document, result));
+      if (!MatchesAlike(old, document)) break;
+      bytes += document.bytes().size() - old.bytes().size();
+      continue;
     }
-    if (slot.document) {
-      bson::Document merged = Matched(*slot.document, result);
-      slot.is_changed |= merged != *slot.document;
-      slot.document = std::move(merged);
+    const auto filter = filter::Filter::Parse(spec, variables_.Collated(collator));
+    const auto plan = query::Open(
+        snapshot, ns_, {.filter = &filter, .limit = 1, .any_order = true, .collator = collator});
+    if (const std::optional<bson::View> stored = plan->Next(op)) {
+      const std::string id = bson::Key((*stored)["_id"]);
+      const auto last = last_update_by_id.find(id);
+      const bson::View old =
+          last == last_update_by_id.end() ? *stored : writes.updates[last->second].view();
+      bson::Document merged = Matched(old, result);
+      if (merged.bytes() == old.bytes()) continue;
+      bytes += merged.bytes().size();
+      last_update_by_id[id] = writes.updates.size();
+      if (!MatchesAlike(*stored, writes.updates.emplace_back(std::move(merged)))) break;
     } else if (when_not_matched_ == "insert") {
-      slot = {update::ForInsert(result), false, true};
+      insert_by_match.emplace(std::move(match), writes.inserts.size());
+      bytes += writes.inserts.emplace_back(update::ForInsert(result)).bytes().size();
     } else if (when_not_matched_ == "fail") {
       Fail(kNoMatchingDocument, "$merge found no document of {} for {}", ns_, bson::ToJson(spec));
     }
-    bytes += slot.document ? slot.document->bytes().size() : 0;
-    if (bytes > write::Transaction::kMaxBytes)
-      Fail(Code::kTransactionTooLarge, "the matches are too large");
-  }
-  Writes writes;
-  for (Slot& slot : slots) {
-    if (slot.is_changed)
-      (slot.is_stored ? writes.replacements : writes.inserts).push_back(std::move(*slot.document));
   }
   return writes;
 }

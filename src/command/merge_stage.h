@@ -17,7 +17,9 @@ std::string OutputNamespace(const bson::Element& field, std::string_view databas
 class MergeStage {
  public:
   struct Writes {
-    std::vector<bson::Document> replacements;
+    size_t results = 0;  // How many these are for.
+    // New versions, in the order of their results: one may free a unique key for the next.
+    std::vector<bson::Document> updates;
     std::vector<bson::Document> inserts;
   };
 
@@ -27,7 +29,9 @@ class MergeStage {
 
   // Throws unless a unique index lets a result match one document at most.
   void CheckIndex(const store::Snapshot& snapshot) const;
-  // Each result sees what the earlier ones have done.
+  bool replaces() const { return when_matched_ == "replace"; }
+  // Each result sees what the earlier ones have done. It stops after one that changes what later
+  // ones match, or when it holds much. The rest then need a snapshot that has these writes.
   Writes Merge(std::span<const bson::Document> results,
                const std::shared_ptr<const store::Snapshot>& snapshot, Operation& op) const;
 
@@ -36,6 +40,7 @@ class MergeStage {
   // That of the unique index.
   const collation::Collator* MatchingCollator(const store::Snapshot& snapshot) const;
   bson::Document FilterFor(bson::View result) const;
+  bool MatchesAlike(bson::View a, bson::View b) const;
   bson::Document Matched(bson::View old, bson::View result) const;
 
   const std::string ns_;

@@ -19,6 +19,11 @@ void Check(const write::Outcome& outcome) {
     throw Error(*outcome.results.back().error);
 }
 
+bson::Document PipelineThatGives(bson::View document) {
+  bson::Builder stages;
+  return stages.PushOpen().Open("$replaceWith").Add("$literal", document).Close().Close().Finish();
+}
+
 }  // namespace
 
 OutputWriter::OutputWriter(Call& call)
@@ -69,10 +74,10 @@ void OutputWriter::AwaitIndexes(const std::string& ns, const catalog::Applied& b
   }
 }
 
-void OutputWriter::Write(write::Verb verb, const std::string& ns,
-                         std::vector<bson::Document> documents) {
+void OutputWriter::Write(Mode mode, const std::string& ns, std::vector<bson::Document> documents) {
   if (documents.empty()) return;
   const bool in_transaction = transaction_.txn_number != 0;
+  const write::Verb verb = mode == Mode::kInsert ? write::Verb::kInsert : write::Verb::kUpdate;
   write::Request request{
       .ns = ns, .verb = verb, .client = client_, .caller = caller_, .may_refuse = false};
   if (in_transaction) request.retry = transaction_;
@@ -85,7 +90,9 @@ void OutputWriter::Write(write::Verb verb, const std::string& ns,
       statement.document = document;
     } else {
       statement.filter = documents.emplace_back(bson::Builder().Add(document.front()).Finish());
-      statement.update = document.AsDocument();
+      statement.update = mode == Mode::kReplace
+                             ? document.AsDocument()
+                             : documents.emplace_back(PipelineThatGives(document)).view().AsArray();
     }
   }
   const auto start = [&](const auto& done) {

@@ -13,6 +13,9 @@ namespace underway::command {
 
 class OutputWriter {
  public:
+  // The last two store a document in place of the one with its `_id`, and differ in their events.
+  enum class Mode { kInsert, kReplace, kUpdate };
+
   // Once the call has asked for all its rights. Borrows only its member and its operation.
   explicit OutputWriter(Call& call);
 
@@ -23,8 +26,7 @@ class OutputWriter {
   catalog::Applied Change(const catalog::Change& change,
                           const write::Precondition& precondition = nullptr);
   void AwaitIndexes(const std::string& ns, const catalog::Applied& build);
-  // Inserts the documents, or with kUpdate replaces those of their `_id`s.
-  void Write(write::Verb verb, const std::string& ns, std::vector<bson::Document> documents);
+  void Write(Mode mode, const std::string& ns, std::vector<bson::Document> documents);
 
   // Until Commit, writes are part of a transaction. Beginning one aborts the last.
   void Begin();

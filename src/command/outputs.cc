@@ -22,6 +22,7 @@ namespace underway::command {
 namespace {
 
 using catalog::kUnfinishedPrefix;
+using Mode = OutputWriter::Mode;
 using Documents = std::vector<bson::Document>;
 
 constexpr size_t kBatchDocuments = 4000;
@@ -99,7 +100,7 @@ void Out(const Task& task, const aggregate::Options& options, OutputWriter& writ
   };
   const catalog::CollectionId id = id_in(store.Current()->catalog());
   for (Documents batch; !(batch = NextBatch(*results, writer.op())).empty();) {
-    writer.Write(write::Verb::kInsert, ns, std::move(batch));
+    writer.Write(Mode::kInsert, ns, std::move(batch));
   }
   results.reset();
   if (old != nullptr && !old->indexes.empty()) {
@@ -138,9 +139,13 @@ void Merge(const Task& task, const aggregate::Options& options, OutputWriter& wr
     return aggregate::Open(snapshot, task.from, task.stages, options);
   };
   const auto merge = [&](std::span<const bson::Document> results) {
-    MergeStage::Writes writes = stage.Merge(results, writer.Read(), writer.op());
-    writer.Write(write::Verb::kUpdate, task.into, std::move(writes.replacements));
-    writer.Write(write::Verb::kInsert, task.into, std::move(writes.inserts));
+    while (!results.empty()) {
+      MergeStage::Writes writes = stage.Merge(results, writer.Read(), writer.op());
+      writer.Write(stage.replaces() ? Mode::kReplace : Mode::kUpdate, task.into,
+                   std::move(writes.updates));
+      writer.Write(Mode::kInsert, task.into, std::move(writes.inserts));
+      results = results.subspan(writes.results);
+    }
   };
   if (!task.in_batches) {
     return Transact(writer, [&] {
@@ -256,6 +261,7 @@ void NoteOutputStage(Request& request) {
 }
 
 void Outputs::Run(Call& call) {
+  call.op().MarkRefusable();
   const auto task = std::make_shared<const Task>(Parse(call));
   if (pool_.queued() >= call.service().options().max_queued_requests)
     throw OverloadError("too many pipelines wait to write");

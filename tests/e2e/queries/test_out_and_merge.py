@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import resource
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -162,3 +163,61 @@ def test_a_merge_that_fails_names_the_key_and_says_if_batches_stay(db):
         assert (reply["keyPattern"], reply["keyValue"]) == ({"_id": 1}, {"_id": 2})
         assert ("writeConcernError" in reply) == (kept > 1)
         assert db.t.count_documents({}) == kept
+
+
+@pytest.mark.parametrize("options", [{}, {"comment": "runAsJob"}])
+def test_results_that_match_one_document_by_different_values_all_count(db, options):
+    db.t.create_index("k", unique=True)
+    db.t.insert_many({"_id": n, "k": [2 * n, 2 * n + 1], "n": 0} for n in range(50))
+    db.c.insert_many({"k": k % 100, "n": 1} for k in range(300))
+    db.c.aggregate([{"$merge": {"into": "t", "on": "k", "whenMatched": ADD}}], **options)
+    assert [each["n"] for each in db.t.find()] == [6] * 50
+
+
+def test_a_result_matches_what_the_earlier_ones_have_left(db):
+    db.t.create_index("k", unique=True)
+    db.t.insert_one({"k": 1, "n": 0})
+    moves_on = [*ADD, {"$set": {"k": {"$add": ["$k", 1]}}}]
+    results = [{"k": k, "n": 1} for k in (1, 2, 1, 7, 7, 8)]
+    stage = {"$merge": {"into": "t", "on": "k", "whenMatched": moves_on}}
+    db.aggregate([{"$documents": results}, stage])
+    assert stored(db.t, {"_id": 0}) == [{"k": 1, "n": 1}, {"k": 3, "n": 2}, {"k": 9, "n": 3}]
+
+
+def test_a_result_takes_the_unique_key_that_an_earlier_one_has_freed(db):
+    db.t.create_index("u", unique=True)
+    db.t.insert_many([{"_id": 1, "u": 1}, {"_id": 2, "u": 2}])
+    results = [{"_id": 1, "u": 0}, {"_id": 2, "u": 1}, {"_id": 1, "u": 2}]
+    db.aggregate([{"$documents": results}, {"$merge": "t"}])
+    assert stored(db.t) == [{"_id": 1, "u": 2}, {"_id": 2, "u": 1}]
+
+
+def test_unchanged_matches_do_not_count_against_a_merge(db):
+    db.t.insert_many({"_id": n, "n": 0, "notes": "x" * 100_000} for n in range(200))
+    results = [{"_id": n, "n": int(n == 199)} for n in range(200)]
+    db.aggregate([{"$documents": results}, {"$merge": "t"}])
+    assert db.t.distinct("_id", {"n": 1}) == [199]
+
+
+@pytest.mark.parametrize("mode", ["merge", ADD])
+def test_a_merge_changes_a_document_by_an_update(db, mode):
+    db.t.insert_one({"_id": 1, "$schema": "v1", "n": 0})
+    with db.t.watch() as stream:
+        stage = {"$merge": {"into": "t", "whenMatched": mode}}
+        db.aggregate([{"$documents": [{"_id": 1, "n": 5}]}, stage])
+        assert stream.next()["updateDescription"]["updatedFields"] == {"n": 5}
+    assert stored(db.t) == [{"_id": 1, "$schema": "v1", "n": 5}]
+
+
+@pytest.mark.parametrize("name", ["$out", "$merge"])
+def test_a_pipeline_that_writes_keeps_to_the_share_of_files(make_set, name):
+    members = make_set(1)
+    pid = members.members[0].process.pid
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (1024, 1024))
+    shop = members.client.shop
+    shop.c.insert_many({"_id": n, "v": "x" * 8000} for n in range(40))
+    last = {"$sum": "$v", "window": {"documents": [-40, 40]}}
+    windows = {"sortBy": {"_id": 1}, "output": {f"o{n}": last for n in range(200)}}
+    with pytest.raises(OperationFailure, match="too many files"):
+        shop.c.aggregate([{"$setWindowFields": windows}, {name: "t"}])
+    assert shop.t.count_documents({}) == 0
