@@ -10,6 +10,7 @@
 #include "expr/arena.h"
 #include "expr/field_picker.h"
 #include "expr/path.h"
+#include "expr/text_score.h"
 #include "query/sort.h"
 
 namespace underway::aggregate {
@@ -126,8 +127,10 @@ StagePtr MakeFacet(Value spec, const Environment& environment) {
 }
 
 StagePtr MakeUnionWith(Value spec, const Environment& environment) {
+  Environment inner = environment;
+  inner.keeps_scores = expr::HasScores(environment.variables);
   if (spec.is(Type::kString)) {
-    return std::make_unique<UnionWith>(OpenNested(spec.AsString(), {}, environment));
+    return std::make_unique<UnionWith>(OpenNested(spec.AsString(), {}, inner));
   }
   const View options = bson::ToDocument({"$unionWith", spec});
   for (const auto& [name, value] : options) {
@@ -137,7 +140,7 @@ StagePtr MakeUnionWith(Value spec, const Environment& environment) {
   const View stages = bson::Optional(options, "pipeline", bson::ToArray).value_or(View());
   const bool own_documents = BeginsWithDocuments(stages) && options["coll"].missing();
   const std::string_view from = own_documents ? "" : bson::ToString(bson::Field(options, "coll"));
-  return std::make_unique<UnionWith>(OpenNested(from, stages, environment));
+  return std::make_unique<UnionWith>(OpenNested(from, stages, inner));
 }
 
 }  // namespace underway::aggregate

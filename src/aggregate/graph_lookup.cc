@@ -116,6 +116,10 @@ class GraphLookup : public Stage {
   }
 
   void Visit(View match, int64_t depth) {
+    if (match["_id"].missing()) {
+      Fail(Code{40271},
+           "$graphLookup tells documents apart by _id, so its view must keep that field");
+    }
     const auto [entry, added] = found_.try_emplace(bson::Key(match["_id"]));
     if (!added) return;
     Charge(entry->first.size() + match.bytes().size());

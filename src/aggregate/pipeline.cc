@@ -100,7 +100,7 @@ class Chain : public Nested {
 
   std::optional<View> Next(Operation& op) override {
     std::optional<View> document = last_->Next(op);
-    if (document && scored_) document = expr::DropScore(*document, unscored_);
+    if (document && scored_ && !keeps_scores_) document = expr::DropScore(*document, unscored_);
     if (document) expr::CheckSize(document->bytes().size(), max_result_bytes_);
     return document;
   }
@@ -190,6 +190,7 @@ class Chain : public Nested {
   std::string ns_;
   Environment environment_;
   const bool scored_ = expr::HasScores(environment_.variables);
+  const bool keeps_scores_ = std::exchange(environment_.keeps_scores, false);
   std::string unscored_;  // the last result
   size_t max_result_bytes_;
   MemoryCharge memory_;
@@ -234,7 +235,8 @@ std::unique_ptr<Chain> OpenChain(std::string ns, View stages, Environment enviro
                      join_paths);
   }
   environment.variables =
-      expr::WithScores(environment.variables, NeedsScores(stages, environment.variables));
+      expr::WithScores(environment.variables,
+                       environment.keeps_scores || NeedsScores(stages, environment.variables));
   auto chain = std::make_unique<Chain>(stages, std::move(environment));
   chain->ReadCollection(std::move(ns), hint, join_paths);
   return chain;

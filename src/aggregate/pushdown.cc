@@ -60,6 +60,8 @@ bool Survives(const filter::Node& node, Kind kind) {
            value.is(Type::kObjectId) || value.is(Type::kBinary) || value.is(Type::kBool);
   };
   if (node.op < Op::kEq || node.op > Op::kIn) return false;
+  // A pattern tells apart strings that a collation takes for equal.
+  if (node.op == Op::kIn && !node.compiled->patterns.empty()) return false;
   if (kind == Kind::kEqual) return true;
   return node.op == Op::kIn ? std::ranges::all_of(node.compiled->values, is_scalar)
                             : is_scalar(node.operand);

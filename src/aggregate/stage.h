@@ -22,6 +22,8 @@ struct Environment {
   expr::Variables variables;
   query::SortOptions sort_options;
   size_t enclosing_pipelines = 0;
+  // The results join a stream that has text scores, and keep theirs. Stages do not inherit it.
+  bool keeps_scores = false;
 };
 
 // Where a document's array comes in parts, each in a copy of the document: how many elements the

@@ -27,14 +27,38 @@ using expr::Number;
 // Reads one more document of the partition into all queues. False at its end.
 using ReadMore = absl::FunctionRef<bool()>;
 
-// The results of one window function. Its rows are {v: the input, x: the sort field's value}.
+// A bound in months goes back at the end of a month: a month before 28 March 23:00 is later than a
+// month before 29 March 00:00. It only goes forward among days up to the 28th, and among those of
+// each later number, so each of these four kinds of day has a window of its own.
+constexpr int kShortestMonthDays = 28;
+
+std::vector<std::optional<int>> KindsOfDay(const WindowBounds& bounds) {
+  const auto moves = [](const std::optional<Number>& bound) { return bound && !bound->IsZero(); };
+  if (bounds.unit >= expr::TimeUnit::kMonth && (moves(bounds.lower) || moves(bounds.upper)))
+    return {kShortestMonthDays, 29, 30, 31};
+  return {std::nullopt};
+}
+
+// The results of one window function, whose edges only go forward. Its rows are {v: the input, x:
+// the sort field's value}.
 class Window {
  public:
-  Window(WindowFunction function, const query::SortOptions& queues, size_t most_bytes)
-      : function_(std::move(function)), most_bytes_(most_bytes), ahead_(queues), inside_(queues) {}
+  Window(WindowFunction function, const query::SortOptions& queues, size_t most_bytes,
+         std::optional<int> day)
+      : function_(std::move(function)),
+        day_(day),
+        most_bytes_(most_bytes),
+        ahead_(queues),
+        inside_(queues) {}
 
   const WindowFunction& function() const { return function_; }
   size_t bytes() const { return memory_.bytes() + ahead_.bytes() + inside_.bytes(); }
+
+  bool Serves(Value x) const {
+    return !day_ ||
+           *day_ == std::max(kShortestMonthDays,
+                             expr::Zone().ToLocal(AsCoordinate(x).AsInteger()).civil.day());
+  }
 
   void BeginPartition() {
     for (Queue* queue : {&ahead_, &inside_}) {
@@ -160,6 +184,7 @@ class Window {
   }
 
   const WindowFunction function_;
+  const std::optional<int> day_;  // One of KindsOfDay.
   // It reaches from the partition's start to the current document, and so needs no queue.
   const bool runs_ = !function_.bounds.by_value && !function_.bounds.lower &&
                      function_.bounds.upper && function_.bounds.upper->IsZero();
@@ -235,14 +260,16 @@ class SetWindowFields : public Stage {
     waiting_.emplace(queues);
     queues.memory_bytes /= std::max<size_t>(2 * outputs.Count(), 1);
     for (const bson::Element& output : outputs) {
-      WindowFunction function = ParseWindowFunction(output, sort_, environment.variables);
+      const WindowFunction function = ParseWindowFunction(output, sort_, environment.variables);
       for (const Window& other : windows_) {
         if (Overlap(function.path, other.function().path)) {
           Fail(Code{6307900}, "the output '{}' collides with another", output.name);
         }
       }
-      parsed_.Add(2 * MemoryCharge::kStepBytes);
-      windows_.emplace_back(std::move(function), queues, environment.sort_options.memory_bytes);
+      for (const std::optional<int> day : KindsOfDay(function.bounds)) {
+        parsed_.Add(2 * MemoryCharge::kStepBytes + function.fallback.value().bytes().size());
+        windows_.emplace_back(function, queues, environment.sort_options.memory_bytes, day);
+      }
     }
   }
 
@@ -253,6 +280,7 @@ class SetWindowFields : public Stage {
     result_ = document.bytes();
     const Value x = SortValueOf(document);
     for (Window& window : windows_) {
+      if (!window.Serves(x)) continue;
       expr::Arena arena(&op);
       SetField(result_, window.function().path,
                window.ResultAt(document, index_, x, read_more, arena));

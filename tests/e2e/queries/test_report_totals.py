@@ -1,0 +1,67 @@
+"""Reports whose totals must equal the arithmetic, also where MongoDB's do not."""
+
+import calendar
+from datetime import datetime, timedelta
+
+import pytest
+from bson import Regex
+from refusals import refused
+
+
+def add_months(date, months):
+    year, month = divmod(date.year * 12 + date.month - 1 + months, 12)
+    return date.replace(year, month + 1, min(date.day, calendar.monthrange(year, month + 1)[1]))
+
+
+@pytest.mark.parametrize("unit, months", [("month", 1), ("quarter", 3), ("year", 12)])
+def test_a_window_of_months_is_right_at_the_ends_of_months(db, unit, months):
+    dates = [datetime(2023, 1, 20) + timedelta(hours=11 * n) for n in range(1000)]
+    dates += [datetime(2024, 2, 28, 23), datetime(2024, 2, 29, 0, 30), datetime(2025, 2, 28, 9)]
+    dates.sort()
+    db.c.insert_many({"firm": firm, "at": at} for firm in (1, 2) for at in dates)
+    ranges = [(-1, 0), (0, 1), (-2, -1), (1, 1), ("unbounded", -1), (1, "unbounded")]
+    output = {
+        f"w{n}": {"$count": {}, "window": {"range": list(bounds), "unit": unit}}
+        for n, bounds in enumerate(ranges)
+    }
+
+    def count(at, lower, upper):
+        first = datetime.min if lower == "unbounded" else add_months(at, lower * months)
+        last = datetime.max if upper == "unbounded" else add_months(at, upper * months)
+        return sum(first <= each <= last for each in dates)
+
+    expected = [[count(at, *bounds) for bounds in ranges] for at in dates]
+    stage = {"partitionBy": "$firm", "sortBy": {"at": 1}, "output": output}
+    rows = db.c.aggregate([{"$setWindowFields": stage}])
+    assert [[row[name] for name in output] for row in rows] == expected * 2
+
+
+@pytest.mark.parametrize("test", [{"$in": [Regex("^A")]}, {"$nin": [Regex("^a")]}])
+def test_a_pattern_after_a_collated_group_leaves_its_total(db, test):
+    db.c.insert_many([{"firm": "Acme", "n": 100}, {"firm": "acme", "n": 20}])
+    stages = [{"$group": {"_id": "$firm", "n": {"$sum": "$n"}}}, {"$match": {"_id": test}}]
+    groups = db.c.aggregate(stages, collation={"locale": "en", "strength": 2})
+    assert list(groups) == [{"_id": "Acme", "n": 120}]
+
+
+def test_a_graph_of_documents_without_ids_is_refused(db):
+    db.firms.insert_many({"name": n, "parent": n // 2} for n in range(1, 9))
+    db.command("create", "bare", viewOn="firms", pipeline=[{"$project": {"_id": 0}}])
+    search = {"from": "bare", "startWith": 1, "connectFromField": "name"}
+    with refused(40271):
+        db.firms.aggregate([{"$graphLookup": search | {"connectToField": "parent", "as": "all"}}])
+
+
+def test_a_union_keeps_the_scores_of_its_own_search(db):
+    texts = {"a": "paper and many other words", "b": "paper clips", "c": "paper paper paper"}
+    for name, text in texts.items():
+        db[name].create_index([("t", "text")])
+        db[name].insert_one({"_id": name, "t": text})
+    search = {"$match": {"$text": {"$search": "paper"}}}
+    score = {"$project": {"score": {"$meta": "textScore"}}}
+    innermost = {"$unionWith": {"coll": "c", "pipeline": [search, {"$project": {"t": 1}}]}}
+    union = [search, {"$unionWith": {"coll": "b", "pipeline": [search, innermost]}}]
+    alone = [db[name].aggregate([search, score]).next() for name in texts]
+    assert list(db.a.aggregate([*union, score])) == alone
+    ranked = db.a.aggregate([*union, {"$sort": {"score": {"$meta": "textScore"}}}])
+    assert list(ranked) == [{"_id": name, "t": texts[name]} for name in "cba"]
