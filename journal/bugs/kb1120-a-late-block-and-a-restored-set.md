@@ -16,10 +16,10 @@ KB1065 had the same cause, and its fix covered only `abort --discard`.
 
 The plan now gives the saved UUIDs their present form. It starts from the present, and compares everything. A restored target is refused, since its records may be older than a pause that the source has since had.
 
-## KB1122: one database's return opens the others (open)
+## KB1122: one database's return opens the others
 
 MongoDB's one block has no name or scope, and the returning database needs it lifted. The mirrors that rely on it may keep their records in other sets, so none can tell whether another does.
-`check` and `run` now say so on such a way back. The test is in `tests/known/test_mirrors.py`.
+`check` and `run` now say so on such a way back. It was [fixed later](kb1122-one-return-opened-other-databases.md).
 
 ## KB1123: a build outlived its run and its original
 
@@ -32,4 +32,4 @@ The mirror now waits for a collection's builds in the target before it compares 
 While the command writes its record, `currentOp` shows it as an insert, which the filter missed. `serverStatus` then gives the mode 0, for unknown, which was read as no block.
 The filter now goes by the comment alone, and an unknown mode is asked for again.
 
-A request that is still on its way to either kind of source cannot be seen or called off. A `run` that lives lifts such a block itself. If it has died, nothing does: that is KB1091, which is open.
+A request that is still on its way to either kind of source cannot be seen or called off. A `run` that lives lifts such a block itself. If it has died, nothing does: that is [KB1091](kb1091-a-late-block-outlasted-abort.md).

@@ -1,13 +1,12 @@
-# KB1140: a run that stood still lifts another mirror's block on MongoDB
+# KB1140: a run that stood still lifted another mirror's block
 
-This bug is open. It breaks P12, and was found by reading the fix of [KB1150](kb1150-one-block-for-two-mirrors.md).
+**Found by** a model-run check before release 0.6.0.
 
-Two mirrors with `--db` leave one MongoDB set. The first one's `run` is frozen in its pause, so its `finish` fails, lifts the block and gives up the turn. The second mirror finishes.
-When the first `run` wakes, it lifts the block once more, in case its own request had arrived late. `ReleaseSource` does that without the turn, and MongoDB's block has no name.
-So the second database takes writes in both sets from then on.
+Two mirrors left one MongoDB set. The first one's `run` was frozen in its pause, its `finish` failed, and the second mirror finished. When the `run` woke it
+lifted the nameless block, in 3 runs of 3.
 
-On `98d2e44c` that showed in 3 runs of 3. If the `run` woke before the second `finish`, the block stayed, in 3 runs of 3.
+**Fix.** A mirror now gives up only its own hold, and the mode goes off only with the last hold. Taking the turn to pause before the lift would not have been
+enough, since the second mirror had given the turn up.
 
-Taking the turn before that lift would not be enough, since the second mirror has given the turn up by then. The source would have to record whose block stands. That was not tried.
-
-**Test.** `test_a_run_that_stood_still_leaves_another_mirrors_block` in `known/test_mirrors.py`.
+**Test.** `test_a_run_that_stood_still_leaves_another_mirrors_block` in `mirrors/test_one_writer.py`. See [who owns the
+data](../design/who-owns-mirrored-data.md).

@@ -11,4 +11,5 @@ because its `run` was killed, and lifted the block for good. The second database
 A `finish` that finds the turn taken fails, and must compare again. A turn ends with the pause or at `abort`. If the source is down just after a finish has passed, `finish` waits for
 it before it reports, although the target is open by then. If it gives up, the turn stays taken until that `finish` is repeated.
 
-**Test.** `test_the_mirrors_of_one_mongodb_pause_in_turn`, which failed before the fix.
+**Test.** `test_the_mirrors_of_one_mongodb_pause_in_turn`, which failed before the fix. [Holds](../design/who-owns-mirrored-data.md) have since replaced the turn, and the
+test is now `test_a_pause_on_mongodb_leaves_the_block_of_one_that_passed_meanwhile`.

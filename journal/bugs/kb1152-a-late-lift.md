@@ -1,9 +1,13 @@
-# KB1152: a failed finish can lift the next finish's block on MongoDB
+# KB1152: a failed finish could lift the next finish's block
 
-This bug is open. A `finish` that fails asks MongoDB to lift its block. If that request is delayed until another `finish` of the mirror has passed, it lifts the new block. MongoDB then
-acknowledges writes that no mirror carries. The late `finish` notices, and sets the block again within a few round trips. By reading, the block stays lifted if that process has died.
+**Found by** a model-run check before release 0.6.0.
 
-MongoDB's block has no name, and its command takes no condition, so the request cannot be fenced. Underway's blocks are named after their pause, and do not have this fault.
+A request to lift MongoDB's block was delayed until the next `finish` had passed, and MongoDB then took writes that no mirror carried. The command takes no
+condition, so it cannot be fenced.
 
-**Test.** `test_a_failed_finish_that_is_late_leaves_the_next_ones_block` in `known/test_mirrors.py` holds the request in a relay. It failed 20 times of 20 on three busy cores.
-A script without the delay found the block in place.
+**Fix.** The next finish is fenced instead. Each attempt to lift is recorded and sent once, and no hold is sealed while one is unanswered. Clearing one flag on
+any reply would be unsound, since a retry's reply says nothing of the first attempt. If the sender has died, the operator gives `--accept late-lift`. The
+earlier test expected the second finish to pass meanwhile, and was replaced.
+
+**Test.** `test_no_finish_passes_while_an_earlier_lift_may_arrive` in `mirrors/test_one_writer.py`. See [who owns the
+data](../design/who-owns-mirrored-data.md).

@@ -9,6 +9,7 @@
 #include "mirror/departure.h"
 #include "mirror/schema.h"
 #include "mirror/users.h"
+#include "mirror/witness.h"
 
 namespace underway::mirror {
 namespace {
@@ -128,15 +129,27 @@ std::string_view Discard(Link& target, const Control& aborted, bool deletes) {
                            : "The target keeps its copy, and takes writes to it.";
 }
 
-// The copy may be the only one, or the live one.
-void RequireSpareCopy(const Control& control, bool has_source) {
-  if (has_source && control.guarded()) return;
+bool HasLostChanges(Link& source, Link& target, const Control& control) try {
+  const int64_t count = LoadRecord<Checkpoint>(target, control.id).source_count;
+  // A restored target has a new id.
+  const Witness witness(source.set(), Set{.id = control.target_id}, count, {});
+  return false;
+} catch (const Halt&) {
+  return true;
+}
+
+// Throws Halt if the copy may be the only one, or the live one. `source` is null if it is absent.
+void RequireSpareCopy(Link* source, Link& target, const Control& control) {
+  const std::string_view doubt =
+      source == nullptr                          ? "--from is not that set, or does not answer"
+      : !control.guarded()                       ? "MongoDB has not kept applications away from it"
+      : HasLostChanges(*source, target, control) ? "the source has lost changes that it has"
+                                                 : "";
+  if (doubt.empty()) return;
   throw Halt(
       "nothing was deleted, since the target's copy of {} may be live data: {}. `mirror abort "
       "--forget` keeps it, and --accept-data-loss deletes it",
-      control.Describe(),
-      has_source ? "MongoDB has not kept applications away from it"
-                 : "--from is not that set, or does not answer");
+      control.Describe(), doubt);
 }
 
 // A mirror that has agreed can be given up only if its source takes writes again and its target was
@@ -178,7 +191,7 @@ std::string Abort(const std::function<Set()>& connect_source, Link& target,
   };
   const bool needs_spare = options.discard && !options.accept_data_loss && !latest.returns;
   if (needs_spare && !latest.passed() && !HasLapsed(target, latest))
-    RequireSpareCopy(latest, has_source());
+    RequireSpareCopy(has_source() ? &*source : nullptr, target, latest);
   if (latest.stage == Stage::kAgreed) has_source();
   Control control = RecordAbort(source, target, latest);
 

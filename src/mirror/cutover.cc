@@ -84,8 +84,9 @@ Control AwaitOutcome(Link& source, Link& target, Control control, const FinishOp
 
 // A record in a backup or a dump knows nothing of what the mirror has done since.
 bool IsOriginal(Link& target, const Control& control) {
-  return control.is_of_0_6_0() ? !target.set().is_underway || !HasLapsed(target, control)
-                               : control.target_id == target.set().id;
+  return control.is_of_0_6_0()
+             ? !target.set().is_underway || !HasLapsed(target, control)
+             : control.target_id == target.set().id && !HasLapsed(target, control);
 }
 
 void LiftTargetsBlock(Link& target, const Control& control) {
@@ -162,8 +163,11 @@ std::optional<Clock::duration> Finish(Link& source, Link& target, const FinishOp
   std::optional<Clock::time_point> paused_at;
   control = AwaitOutcome(source, target, control, options, paused_at);
   if (!control.passed()) {
-    ReleaseSource(source, target, id);
-    throw Halt("the finish has failed, and the source goes on: {}",
+    const bool goes_on =
+        ReleaseSource(source, target, id) &&
+        (source.set().is_underway || std::ranges::all_of(ListBlocks(source), IsUnsealed));
+    throw Halt("the finish has failed, and the source {}: {}",
+               goes_on ? "goes on" : "still has a write block",
                control.stage == Stage::kRunning ? control.failure : "the mirror was aborted");
   }
   OpenTarget(target, id);

@@ -280,6 +280,7 @@ Control TakeOver(Link& source, Link& target, const Plan& plan) {
       now.block = planned.block;
       now.departure = planned.departure;
     }
+    if (now.began_at == 0) now.began_at = source.CommittedTime();
     now.consents.insert(planned.consents.begin(), planned.consents.end());
     now.epoch = std::max(now.epoch, planned.epoch) + 1;
     // What the last process had compared is lost with it.

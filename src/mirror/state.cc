@@ -27,6 +27,7 @@ void Fields(Control& control, auto&& field) {
   field("longestPause", control.longest_pause_ms);
   field("blocksSource", control.nameless_block);
   field("failure", control.failure);
+  field("beganAt", control.began_at);
   field("agreedAt", control.agreed_at);
   field("reported", control.reported);
   field("removed", control.removed);
@@ -168,7 +169,6 @@ void CheckGuard(Link& target, const Control& control) {
 }
 
 void TakeSession(Link& target, const Control& control, size_t session) {
-  constexpr int kWriteBits = 40;
   CHECK(session < kSessions);
   std::string uuid;
   for (const size_t half : {0, 1}) PutFixed(uuid, Checksum(control.id, 2 * session + half));

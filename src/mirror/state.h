@@ -67,6 +67,7 @@ struct Control {
   int64_t longest_pause_ms = 0;
   bool nameless_block = false;  // Release 0.6.0 may have blocked the source, with no hold.
   std::string failure;          // Of the last finish.
+  uint64_t began_at = 0;        // The source's cluster time.
   uint64_t agreed_at = 0;       // The target's cluster time.
   bool reported = false;        // `finish` has said that it passed.
   bool removed = false;         // The source's copy may be gone.
@@ -101,6 +102,7 @@ void SaveRecord(Link& target, const std::string& id, const Record& record);
 // All processes of a mirror write through the same few sessions, each epoch with greater numbers.
 // So once a later one has written in a session, either kind of server refuses an earlier one's.
 inline constexpr size_t kSessions = 9;
+inline constexpr int kWriteBits = 40;  // Of those numbers, below the epoch.
 // Gives the link the pass of the control's epoch.
 void Authorize(Link& target, const Control& control);
 // Moves the link to one of the sessions, and fences it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bson/compare.h"
+#include "bson/fields.h"
 #include "mirror/schema.h"
 #include "mirror/users.h"
 
@@ -47,6 +48,31 @@ std::optional<std::string> OtherData(Link& link, const Scope& scope) {
   return std::nullopt;
 }
 
+// The oplog names the user of each retryable write and transaction. Those of mirrors have greater
+// numbers than any driver's. An operator who is only connected under that login does not count.
+bool LoginIsShared(Link& source, const Control& control) {
+  constexpr uint64_t kMinute = uint64_t{60} << 32;
+  if (source.topology()->uri().user.empty() || control.began_at == 0) return false;
+  bson::Builder own = Command("aggregate", 1);
+  own.Open("cursor")
+      .Close()
+      .OpenArray("pipeline")
+      .PushOpen()
+      .Open("$listLocalSessions")
+      .Close()
+      .Close();
+  own.Push(Command("$limit", 1).Finish()).Close();
+  bson::Builder writes;
+  source.ForEach("admin", own.Finish(), [&](bson::View session) {
+    writes.Add("lsid.uid", ToDocument(bson::Field(session, "_id"))["uid"]);
+  });
+  const uint64_t since = std::max(control.began_at, source.CommittedTime() - kMinute);
+  writes.Open("ts").Add("$gt", bson::Timestamp{since}).Close();
+  writes.Open("txnNumber").Add("$lt", int64_t{1} << kWriteBits).Close();
+  writes.Open("ns").Add("$regex", R"(^(?!config\.|admin\.[^$]))").Close();
+  return source.HasMatch({"local", "oplog.rs"}, writes.Finish());
+}
+
 void CheckMongoDbSource(Link& source, const Control& control, std::vector<Obstacle>& obstacles) {
   const auto add = [&](const char* risk, std::string problem, std::string_view remedy) {
     if (control.consents.contains(risk)) return;
@@ -67,7 +93,11 @@ void CheckMongoDbSource(Link& source, const Control& control, std::vector<Obstac
           "Move all databases at once. If the rest needs no writes,");
     }
   }
-  if (const std::vector<std::string> users = UnblockedUsers(source); !users.empty()) {
+  if (control.consents.contains(kUnblockedUsers)) return;
+  std::vector<std::string> users = UnblockedUsers(source);
+  if (LoginIsShared(source, control))
+    users.emplace_back("the mirror's own, as whom another client writes");
+  if (!users.empty()) {
     add(kUnblockedUsers,
         fmt::format("MongoDB cannot stop these users, and what they write there after `mirror "
                     "finish` is lost: {}",

@@ -1,5 +1,7 @@
 """Rehearsals, aborts and ways back that are given up delete no live data and leave one writer."""
 
+import shutil
+
 import pytest
 from harness import underway
 from mirror_tools import assert_equal, contents
@@ -58,6 +60,7 @@ def test_a_block_that_is_set_again_by_hand_is_no_mirrors(old, new, make_mirror, 
 
 
 def test_a_rehearsal_with_a_way_back_leaves_nothing_behind(old, new, make_mirror):
+    old.client.shop.c.create_index("at", expireAfterSeconds=3600)
     before, collections = contents(old.client.shop), list(old.client.shop.list_collections())
     rehearsal = move(make_mirror, old, new)
     tried = make_mirror(new, old).start().following()
@@ -148,6 +151,24 @@ def test_a_copy_that_may_be_live_needs_a_choice(old, make_set, make_mirror, doub
     mirror.command("abort", *flags)
     assert contents(target.client.shop) == expected
     assert writers(target) == [target]
+
+
+@from_underway
+def test_a_discard_keeps_what_a_source_on_old_disks_has_lost(old, new, make_mirror, tmp_path):
+    [member] = old.members
+    member.stop()
+    shutil.copytree(member.dir, tmp_path / "old disk")
+    old.start().client.shop.c.insert_one({"_id": "later"})
+    mirror = make_mirror(old, new).start().following()
+    records = new.client.admin.underway_mirror
+    mirror.wait_until(lambda: records.find_one({"sourceCount": {"$gt": 0}})).stop()
+    member.stop()
+    shutil.rmtree(member.dir)
+    shutil.copytree(tmp_path / "old disk", member.dir)
+    member.clear_mark()
+    old.start()
+    assert "has lost changes" in fails(mirror, "abort", "--discard")
+    assert new.client.shop.c.find_one("later")
 
 
 @from_underway

@@ -99,7 +99,8 @@ class Operator:
         self.command("abort")
 
     def discard(self):
-        self.command("abort", "--discard", "--accept-data-loss")
+        if "--accept-data-loss" in self.command("abort", "--discard").stderr:
+            self.command("abort", "--discard", "--accept-data-loss")
 
     def lift(self):
         members = self.chance.choice(self.sets)
