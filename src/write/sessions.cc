@@ -186,7 +186,7 @@ Digest DigestOf(const Request& request, Operation& operation) {
 std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Request& request,
                                                    Digest digest, size_t first) {
   std::optional<Record> record = Find(draft, *request.retry, first);
-  if (!record) return std::nullopt;
+  if (!record || record->results.empty()) return std::nullopt;  // 0.6.0 imported such records.
   if (record->checksum &&
       record->checksum != ChecksumOf(request, digest, first, record->results.size())) {
     Fail(Code::kConflictingOperationInProgress,
@@ -261,6 +261,7 @@ void StageImported(Draft& draft, const std::string& key, std::string_view record
   Reader in(record);
   Header header = GetHeader(in);
   const size_t results = CheckResults(in);
+  if (results == 0) Fail(Code::kBadValue, "the record of a write must have a result");
   if (const auto own = draft.GetSession(key)) {
     Reader own_in(*own);
     const int64_t own_number = GetHeader(own_in).txn_number;

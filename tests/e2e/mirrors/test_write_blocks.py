@@ -212,3 +212,5 @@ def test_a_retry_finds_an_imported_result_but_not_a_blocks_refusal(make_set):
     cut = results[0] | {"record": results[0]["record"] + b"\x08\x01x"}
     with refused():
         other.client.admin.command("importWriteResults", [cut])
+    with refused(naming="must have a result"):
+        other.client.admin.command("importWriteResults", [cut | {"record": b"\x01\x01\x00"}])

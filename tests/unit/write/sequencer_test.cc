@@ -67,6 +67,14 @@ TEST_F(SequencerTest, ATransactionsOlderCatalogDoesNotReplaceTheRulesOfOtherWrit
   EXPECT_EQ(Draft(sequencer_, term(), "db.c").basis().rules, before.basis().rules);
 }
 
+TEST_F(SequencerTest, TheRulesOfADroppedCollectionLastOnlyAsLongAsTheirUse) {
+  catalog::Catalog older;
+  catalog::Apply(older, catalog::CreateCollection{"db.gone"}, 0);
+  const std::weak_ptr<const Rules> rules = sequencer_.RulesFor(older, "db.gone");
+  EXPECT_TRUE(rules.expired());
+  EXPECT_NE(sequencer_.RulesFor(older, "db.gone"), nullptr);
+}
+
 TEST_F(SequencerTest, AnAttemptThatWasOutrunDoesNotRepeatItsRetry) {
   const Retry retry{"session", 1};
   const std::vector<StatementResult> results{{.matched = 1}};
