@@ -168,9 +168,20 @@ std::optional<Candidate> PlanUnion(const Goal& goal, size_t conjunct, bool order
                   .disjunction = &node,
                   .merged_with = goal.collator};
   if (ordered) whole.merged_by = goal.sort;
-  const size_t copied_bytes = node.children.size() * goal.filter_bytes;
+  size_t all_branches = 0;  // Each $or is planned in turn, so they share the limit.
+  for (const Node* each : goal.conjuncts) {
+    if (each->op == filter::Op::kOr && each->children.size() <= most)
+      all_branches += each->children.size();
+  }
+  const size_t copied_bytes = all_branches * goal.filter_bytes;
   const bool with_rest = copied_bytes <= kMaxCopiedFilterBytes;
   for (size_t i = 0; i < node.children.size(); ++i) {
+    if (Operation* const op = Operation::Current()) {
+      constexpr size_t kBoundBytesPerTick = 256;
+      const size_t bytes = with_rest ? goal.filter_bytes : goal.filter_bytes / all_branches;
+      op->Tick(static_cast<int64_t>((goal.collection->ReadyIndexes().size() + 1) * bytes /
+                                    kBoundBytesPerTick));
+    }
     Goal part{.collection = goal.collection,
               .filter_bytes = std::min(copied_bytes, kMaxCopiedFilterBytes),
               .sort = whole.merged_by,

@@ -162,14 +162,15 @@ bool Search::FitsPhrases(const Passages& passages) const {
   if (count == 0) return true;
   absl::InlinedVector<bool, 16> found(count);
   std::string folded;
+  Operation* const op = Operation::Current();
+  size_t uncharged = 0;
   for (const Passage& passage : passages.all) {
-    if (Operation* const op = Operation::Current()) {
-      op->Tick(
-          static_cast<int64_t>(count * (kCallBytes + passage.text.size()) / kSearchedBytesPerTick));
-    }
     const Folding folding = passage.language->FoldingFor(sensitivity_);
     Fold(passage.text, folding, folded);
     for (size_t i = 0; i < count; ++i) {
+      uncharged += kCallBytes + passage.text.size();
+      if (op != nullptr) op->Tick(static_cast<int64_t>(uncharged / kSearchedBytesPerTick));
+      uncharged %= kSearchedBytesPerTick;
       found[i] = found[i] || Contains(folded, folded_phrases_[folding.turkish ? 1 : 0][i]);
     }
   }

@@ -47,8 +47,10 @@ class Properties {
 
   Names Missing(const Names& names) const {
     Names missing;
-    std::ranges::copy_if(names, std::back_inserter(missing),
-                         [this](std::string_view name) { return Find(name).missing(); });
+    std::ranges::copy_if(names, std::back_inserter(missing), [this](std::string_view name) {
+      Charge({});
+      return Find(name).missing();
+    });
     return missing;
   }
 
