@@ -6,6 +6,7 @@
 
 #include "command/change_streams.h"
 #include "command/counters.h"
+#include "command/long_turn.h"
 #include "command/service.h"
 #include "command/transactions.h"
 #include "store/snapshot.h"
@@ -20,6 +21,9 @@ constexpr int64_t kUnlimited = std::numeric_limits<int64_t>::max();
 constexpr size_t kLeanBatchBytes = 16 << 10;
 // Copying this much takes about as long as examining a document.
 constexpr size_t kBytesPerTick = 8 << 10;
+// A getMore with more of either is a long read.
+constexpr int64_t kShortBatchDocuments = 1000;
+constexpr size_t kShortBatchBytes = 256 << 10;
 
 class ListStream : public query::Stream {
  public:
@@ -51,6 +55,11 @@ bool FillBatch(Call& call, Cursor& cursor, int64_t count, bool may_shrink) {
   bson::Builder& reply = call.reply();
   const std::optional<bson::Document> held = std::exchange(cursor.held_over, std::nullopt);
   for (int64_t added = 0; added < count; ++added) {
+    if (call.op().is_before_gate() &&
+        (added >= kShortBatchDocuments || reply.size() >= kShortBatchBytes)) {
+      if (call.service().query_pool().full()) break;  // The client need not wait for these.
+      call.op().RequirePool();
+    }
     const auto document = added == 0 && held ? held->view() : cursor.stream->Next(call.op());
     if (!document) return false;
     const size_t size = reply.size() + document->bytes().size();
@@ -77,9 +86,15 @@ bool NextBatch(Call& call, Cursor& cursor) {
   if (cursor.transaction && cursor.transaction != call.request().txn_number) {
     Fail(kTransactionEnded, "the cursor's transaction has ended");
   }
-  // It ended while this request waited for a thread.
-  if (!cursor.stream) Fail(Code::kNoSuchTransaction, "the cursor's transaction has been aborted");
-  const Clock::time_point began = Clock::now();
+  // It may end while this request waits for a thread, or for its turn.
+  const auto check_transaction = [&cursor] {
+    if (!cursor.stream || (cursor.transaction_ended && cursor.transaction_ended())) {
+      Fail(Code::kNoSuchTransaction, "the cursor's transaction has been aborted");
+    }
+  };
+  check_transaction();
+  LongTurn turn(call, call.service().cursor_pool(), check_transaction);
+  const Clock::time_point began = call.started();
   if (cursor.time_left) {
     call.op().set_deadline(std::min(call.op().deadline(), began + *cursor.time_left));
   }
@@ -96,7 +111,10 @@ void GetMore(Call& call) {
     return GetMoreChanges(call);
   }
   // A stream cannot go on after it was cut short, so there is no first try on the network thread.
-  call.op().RequirePool();
+  if (call.op().is_inline()) {
+    call.CheckRoom(call.service().query_pool());  // Each that waits there has a thread.
+    return call.RunIn(call.service().cursor_pool(), GetMore);
+  }
   counters::get_mores.Add();
   const Request& request = call.request();
   const int64_t id = ToInteger(request.body.front());

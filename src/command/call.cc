@@ -191,7 +191,7 @@ void Call::Execute() {
     Enter(service_.disk_pool(), command.handler, true);
   } catch (const TooLongForInline&) {
     StartReply({});
-    RunIn(service_.query_pool(), command.handler);
+    RunIn(service_.PoolFor(command), command.handler);
   }
 }
 
@@ -212,6 +212,17 @@ void Call::Reauthorize() {
 }
 
 void Call::RunIn(Pool& pool, Step step) { Enter(pool, std::move(step), false); }
+
+void Call::CheckThen(const Step& check, Step next) {
+  try {
+    const Operation::Scope scope(op_);
+    check(*this);
+  } catch (const TooLongForInline&) {
+    after_pool_ = std::move(next);
+    return RunIn(service_.query_pool(), check);
+  }
+  next(*this);
+}
 
 void Call::Enter(Pool& pool, Step step, bool brief) {
   CheckRoom(pool);
@@ -245,7 +256,7 @@ void Call::Work(uint64_t wait, const Step& step) {
       step(call);
       reply_.Reserve(reply_.size() + kReplyEndBytes);
     } catch (const TooLongForInline&) {
-      CheckRoom(service_.query_pool());
+      CheckRoom(service_.PoolFor(*request_.command));
       moves = true;
     }
   });
@@ -254,12 +265,18 @@ void Call::Work(uint64_t wait, const Step& step) {
     StartReply({});
     op_.SetInline(false);
     claimed_ = false;
-    return service_.turns().Post(service_.query_pool(), client_id_,
+    return service_.turns().Post(service_.PoolFor(*request_.command), client_id_,
                                  [self, wait, step] { self->Work(wait, step); });
   }
   loop_.Post([self, wait, error = std::move(error)] {
     CHECK(wait == self->wait_);
-    self->Finish(error);
+    if (error || !self->after_pool_) return self->Finish(error);
+    self->pooled_ = false;
+    self->queued_at_ = kNoDeadline;
+    self->claimed_ = false;
+    self->op_.SetInline(true);
+    self->snapshot_.reset();
+    self->Resume(wait, std::exchange(self->after_pool_, nullptr));
   });
 }
 

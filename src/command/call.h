@@ -105,6 +105,11 @@ class Call : public std::enable_shared_from_this<Call> {
   // Runs the command's handler here, and again in a pool if it turns out long or needs the disk.
   void Execute();
   void RunIn(Pool& pool, Step step);
+  // For a handler that will wait, and first has work that may be long. Runs `check` under the
+  // request's limits, here or else again in a pool, and then `next` on this thread.
+  void CheckThen(const Step& check, Step next);
+  // Throws an overload if too many wait for that pool.
+  void CheckRoom(Pool& pool) const;
 
   // Begins a wait. Calling the result, from any thread, runs `next(call, value)` as the next step.
   template <class T, class Next>
@@ -159,7 +164,6 @@ class Call : public std::enable_shared_from_this<Call> {
   void Run(const Step& step);
   std::optional<Error> Attempt(const Step& step);
   void Enter(Pool& pool, Step step, bool brief);
-  void CheckRoom(Pool& pool) const;
   void Work(uint64_t wait, const Step& step);
   uint64_t Park();
   void SetAlarm(Deadline when, Step step);
@@ -210,6 +214,7 @@ class Call : public std::enable_shared_from_this<Call> {
   bool write_is_retried_ = false;
   bool greets_ = false;
   LastStep last_step_;
+  Step after_pool_;                    // See CheckThen.
   Deadline abandon_at_ = kNoDeadline;  // For a write that was killed.
   std::atomic<bool> claimed_ = false;  // By the pool's thread to run, or this one to give up.
   std::atomic<Clock::time_point> queued_at_ = kNoDeadline;

@@ -167,7 +167,7 @@ void ChangeIndex(Call& call, const store::CollectionView& collection) {
   ChangeUniqueness(call, collection, chosen.name, index);
 }
 
-void CollMod(Call& call) {
+void ModifyChecked(Call& call) {
   const std::string ns = call.request().Namespace();
   if (const auto* view = call.snapshot()->catalog().views.Find(ns)) return ModifyView(call, *view);
   const store::CollectionView& collection = call.Collection(ns);
@@ -184,6 +184,8 @@ void CollMod(Call& call) {
   }
   if (arguments.Has("index")) ChangeIndex(call, collection);
 }
+
+void CollMod(Call& call) { call.CheckThen(CheckValidator, ModifyChecked); }
 
 }  // namespace
 

@@ -4,9 +4,11 @@
 
 #include "base/set_version.h"
 #include "collation/spec.h"
+#include "expr/regex.h"
 #include "filter/filter.h"
 #include "member/member.h"
 #include "replica/replica.h"
+#include "write/validator.h"
 
 namespace underway::command {
 namespace {
@@ -30,14 +32,21 @@ void CheckDefinition(const Call& call, const bson::Element& definition) {
   bson::Validate(bson::Builder().Add(definition).Finish().bytes(), bson::kMaxDocumentDepth);
 }
 
+void CheckValidator(Call& call) {
+  if (!call.arguments().Has("validator")) return;
+  CheckDefinition(call, call.arguments()["validator"]);
+  expr::Regex::Group patterns;
+  filter::Filter::Parse(call.arguments().Document("validator"));
+  if (patterns.bytes() > write::Validator::kMaxPatternBytes) {
+    Fail(Code::kBadValue, "the regular expressions of a validator may compile to {} MiB",
+         write::Validator::kMaxPatternBytes >> 20);
+  }
+}
+
 std::optional<bson::Document> ParseValidation(const Call& call) {
   const Arguments& arguments = call.arguments();
   bson::Builder builder;
-  if (arguments.Has("validator")) {
-    CheckDefinition(call, arguments["validator"]);
-    filter::Filter::Parse(arguments.Document("validator"));
-    builder.Add(arguments["validator"]);
-  }
+  if (arguments.Has("validator")) builder.Add(arguments["validator"]);
   const auto add = [&](std::string_view name, std::initializer_list<std::string_view> choices) {
     const auto given = arguments.Optional(name, bson::ToString);
     if (!given) return;

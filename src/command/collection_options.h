@@ -14,6 +14,8 @@ void RequireSetVersion7(const Call& call, std::string_view feature);
 // For a validator or a view's pipeline, which every member will keep and list.
 void CheckDefinition(const Call& call, const bson::Element& definition);
 
+// Of the command's `validator`, if any. It may be long: see Call::CheckThen.
+void CheckValidator(Call& call);
 // Those of `validator`, `validationLevel` and `validationAction` that the command has, if any.
 std::optional<bson::Document> ParseValidation(const Call& call);
 

@@ -32,7 +32,7 @@ bson::View DumpedFormat(bson::View create) {
       .value_or(bson::View());
 }
 
-void Create(Call& call) {
+void CreateChecked(Call& call) {
   const Arguments& arguments = call.arguments();
   if (arguments.Has("viewOn") || arguments.Has("pipeline")) return CreateView(call);
   const collation::Collator* const collator = ParseCollation(call);
@@ -67,6 +67,8 @@ void Create(Call& call) {
   }
   ChangeCatalog(call, std::move(change), nullptr, std::move(is_simple));
 }
+
+void Create(Call& call) { call.CheckThen(CheckValidator, CreateChecked); }
 
 std::string WritableNamespace(const Call& call, const bson::Element& field) {
   const std::string_view ns = ToString(field);

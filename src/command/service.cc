@@ -15,6 +15,7 @@ namespace underway::command {
 namespace {
 
 constexpr int kCheckThreads = 4;
+constexpr int kCursorThreads = 16;
 constexpr int kDiskThreads = 96;  // For 100,000 reads a second that take 1 ms each.
 constexpr int kStatusThreads = 4;
 constexpr auto kHungRead = std::chrono::seconds(3);
@@ -32,6 +33,9 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
       streams_(std::make_unique<watch::Streams>(member)),
       parse_pool_("parse", options.query_threads / 2),
       query_pool_("query", options.query_threads),
+      cursor_pool_("cursor", kCursorThreads),
+      listing_pool_("listing", options.query_threads),
+      tools_pool_("tools", options.query_threads),
       check_pool_("check", kCheckThreads),
       disk_pool_("disk-read", kDiskThreads),
       fetches_(std::make_unique<FetchQueue>(member.store(), disk_pool_)),
@@ -81,11 +85,20 @@ void Service::Stop() {
   streams_->Stop();
   parse_pool_.Stop();
   disk_pool_.Stop();
+  cursor_pool_.Stop();
+  listing_pool_.Stop();
+  tools_pool_.Stop();
   query_pool_.Stop();
   check_pool_.Stop();
   outputs_.Stop();
   status_pool_.Stop();
   tidying_.reset();
+}
+
+Pool& Service::PoolFor(const Command& command) {
+  if (command.need == Need::kArchive || command.need == Need::kAdmin) return tools_pool_;
+  const bool lists = command.name.starts_with("list") || command.name.ends_with("Stats");
+  return lists ? listing_pool_ : query_pool_;
 }
 
 bool Service::Spares(Call& call) const {

@@ -88,6 +88,10 @@ class Service {
   FetchQueue& fetches() { return *fetches_; }
   Pool& disk_pool() { return disk_pool_; }
   Pool& query_pool() { return query_pool_; }
+  // Where each getMore begins. See LongTurn.
+  Pool& cursor_pool() { return cursor_pool_; }
+  // For a command that has proved too long for its network thread.
+  Pool& PoolFor(const Command& command);
   // For checks of whole collections, which may be paced to last for hours.
   Pool& check_pool() { return check_pool_; }
   // For listings of what the member is doing, which must not wait behind what they would show.
@@ -131,6 +135,9 @@ class Service {
   runtime::FairQueue turns_;
   Pool parse_pool_;
   Pool query_pool_;
+  Pool cursor_pool_;
+  Pool listing_pool_;
+  Pool tools_pool_;  // For backups, archivers and mirrors.
   Pool check_pool_;
   Pool disk_pool_;
   const std::unique_ptr<FetchQueue> fetches_;

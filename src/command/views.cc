@@ -34,18 +34,21 @@ void DefineView(Call& call, std::optional<bson::Document> old) {
   const collation::Collator* const collator =
       old ? aggregate::DefaultCollator(call.snapshot()->catalog(), request.Namespace())
           : ParseCollation(call);
-  Operation parsing;
-  const Operation::Scope scope(parsing);
-  aggregate::Open(call.snapshot(), request.NamespaceOf(source), stages,
-                  {expr::Variables().Collated(collator)});
+  // Opening the stages evaluates their constants.
+  const auto open = [ns = request.NamespaceOf(source), stages = bson::Document(stages),
+                     collator](Call& call) {
+    aggregate::Open(call.snapshot(), ns, stages, {expr::Variables().Collated(collator)});
+  };
 
   bson::Builder definition;
   definition.Add("viewOn", source).Add("pipeline", stages.AsArray());
   if (collator != nullptr) definition.Add("collation", collation::SpecOf(collator));
   const catalog::SetView change{request.Namespace(), old, definition.Finish()};
-  ChangeCatalog(call, change, nullptr, [change, collator](catalog::Catalog catalog) {
-    catalog::Apply(catalog, change, 0);
-    aggregate::CheckExpansion(catalog, change.ns, {}, collator);
+  call.CheckThen(open, [change, collator](Call& call) {
+    ChangeCatalog(call, change, nullptr, [change, collator](catalog::Catalog catalog) {
+      catalog::Apply(catalog, change, 0);
+      aggregate::CheckExpansion(catalog, change.ns, {}, collator);
+    });
   });
 }
 

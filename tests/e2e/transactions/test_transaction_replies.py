@@ -16,8 +16,9 @@ def test_a_get_more_whose_transaction_ends_while_it_waits_for_a_thread_is_transi
     member, transaction = make_set(1, ["--threads", THREADS]).leader(), RawTransaction()
     admin = member.client.admin
     member.client.test.c.insert_many({"n": 0} for _ in range(5000))
-    cursor = transaction.start(member, {"find": "c"})["cursor"]["id"]
     zero = {"$reduce": {"input": {"$range": [0, 10**6]}, "initialValue": "$n", "in": "$$value"}}
+    endless = {"find": "c", "filter": {"$expr": {"$lt": [zero, 0]}}}
+    cursor = transaction.start(member, endless | {"batchSize": 0})["cursor"]["id"]
 
     def send(stack, command, times):
         connections = [stack.enter_context(Raw(member)) for _ in range(times)]
@@ -29,7 +30,6 @@ def test_a_get_more_whose_transaction_ends_while_it_waits_for_a_thread_is_transi
 
     with contextlib.ExitStack() as stack:
         # Each network thread may hold one that is listed and has yet to move to the pool.
-        endless = {"find": "c", "filter": {"$expr": {"$lt": [zero, 0]}}}
         _, blockers = send(stack, endless, 2 * THREADS)
         [waiting], _ = send(stack, {"getMore": cursor, "collection": "c"} | transaction.fields, 1)
         assert transaction.abort(member)["ok"]
