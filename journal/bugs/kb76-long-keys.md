@@ -59,3 +59,15 @@ where they differ at their end. It was not kept: it gives up checkpoints, and ev
 start, and `tests/known/test_jobs.py` shows a smaller case. A bound needs a format that keeps long keys out of RocksDB.
 
 **Test.** `StoreTest.ATableHoldsALongKeyOnlyInItsData`. None covers the rule for ending a table, which takes gigabytes to show.
+
+## A bound for builds
+
+**Fix.** The scan of a build that has not committed now counts its keys of over 256 KiB: twice the longest of each index, and a 256th of all. Once those,
+the other builds' and the bounds of the store's tables pass 128 MiB, the member objects and the job is aborted. No key changes, so migrations and late builds
+go on as before. See [the design](../design/pricing-collation.md).
+
+**Test.** `test_a_build_over_stored_values_may_not_overfill_the_share_of_long_keys` replaces the expected failure, whose six indexes are now refused.
+
+**Cost.** Values of 15 MB allow four indexes in a set.
+
+**Left.** Indexes that an earlier release built keep their memory. A build that resumes after a restart counts only what it scans from then on.
