@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 #include <unicode/ucol.h>
+#include <unistd.h>
 
+#include <fstream>
 #include <random>
 
 #include "base/error.h"
@@ -191,6 +193,21 @@ TEST(Collator, EverySpellingGivesOneObject) {
   EXPECT_EQ(Load(collator->spec()), collator);
   EXPECT_NE(Of(R"({"locale": "fr_CA", "backwards": false})"), collator);
   EXPECT_EQ(Of(R"({"locale": "simple"})"), nullptr);
+}
+
+TEST(Collator, KeepsNoLongSpelling) {
+  const auto resident_mib = [] {
+    int64_t mapped = 0, resident = 0;
+    std::ifstream("/proc/self/statm") >> mapped >> resident;
+    return resident * getpagesize() >> 20;
+  };
+  const int64_t before = resident_mib();
+  std::string version(10 << 20, 'x');
+  for (int i = 0; i < 128; ++i) {
+    version.pop_back();
+    Parse(bson::Builder().Add("locale", "en").Add("version", version).Finish());
+    ASSERT_LT(resident_mib() - before, 500);  // A sanitizer holds up to 256 MiB that were freed.
+  }
 }
 
 TEST(Collator, AcceptsWhatItLists) {
