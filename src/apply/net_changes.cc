@@ -5,6 +5,26 @@
 #include "store/deferred.h"
 
 namespace underway::apply {
+namespace {
+
+// Otherwise the buffer would grow with the updates, and not with the documents.
+void DeferAsOnePatch(store::DocumentChange change, store::Batch& batch) {
+  std::string patch(change.patches.front());
+  for (size_t i = 1; i < change.patches.size(); ++i) {
+    patch = effect::ComposePatches(patch, change.patches[i]);
+  }
+  if (change.earlier_patches > 0) {
+    store::Record last;
+    const bool found = change.collection->snapshot().Get(
+        change.collection->layout().deferral->buffer,
+        store::DeferredChange::PatchKey(change.id_key, --change.earlier_patches), last);
+    patch = effect::ComposePatches(found ? last.bytes() : "", patch);
+  }
+  change.patches = {patch};
+  batch.Change(change);
+}
+
+}  // namespace
 
 store::Totals TotalsOf(const effect::Write& write) {
   store::Totals change;
@@ -112,7 +132,8 @@ void NetChanges::Fill(store::Batch& batch, size_t first, size_t stride,
   constexpr size_t kTakenAtOnce = 64 << 10;
   size_t taken = batch.bytes();
   for (size_t i = first; i < documents_.size() && room >= 0; i += stride) {
-    batch.Change(documents_[i]);
+    const store::DocumentChange& change = documents_[i];
+    change.patches.empty() ? batch.Change(change) : DeferAsOnePatch(change, batch);
     const size_t made = batch.bytes() - taken;
     if (made < kTakenAtOnce) continue;
     room -= static_cast<int64_t>(made);

@@ -11,6 +11,8 @@ namespace {
 using catalog::Job;
 using catalog::JobKind;
 
+constexpr int64_t kFreshMs = 3000;  // Such a report shows that its member is running and verified.
+
 // One look at the catalog and at the reports that still count.
 class Round {
  public:
@@ -112,15 +114,17 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
   OnReport(MakeReport(view), now_ms);
   std::erase_if(heard_,
                 [&](const auto& item) { return now_ms - item.second.at_ms > kReportLifeMs; });
-  Reports reports;
+  Reports reports, voting;
   for (const auto& [member, heard] : heard_) {
-    if ((member == view.self || view.reachable.contains(member)) &&
-        heard.report.verifications == view.catalog.Verifications(member)) {
-      reports[member] = &heard.report;
-    }
+    if (heard.report.verifications != view.catalog.Verifications(member)) continue;
+    // One that is aside serves nothing, and is not awaited, but a majority may need its vote.
+    const bool aside =
+        heard.report.aside && view.voters.contains(member) && now_ms - heard.at_ms < kFreshMs;
+    if (member == view.self || view.reachable.contains(member)) reports[member] = &heard.report;
+    if (aside || reports.contains(member)) voting[member] = &heard.report;
   }
 
-  Round round(view, reports);
+  Round round(view, voting);
   for (const auto& [id, job] : view.catalog.jobs) {
     if (job.running() && round.Tally(job) && job.kind == JobKind::kIndex) round.DecideBuild(job);
   }

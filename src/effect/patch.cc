@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <optional>
+#include <vector>
 
 #include "base/coding.h"
 #include "base/error.h"
@@ -32,6 +33,60 @@ std::optional<size_t> Find(std::string_view old, std::string_view block, size_t 
   if (found == nullptr) return std::nullopt;
   return static_cast<const char*>(found) - old.data();
 }
+
+void RequireFit(bool fits) {
+  if (!fits) Fail(Code::kDataCorruptionDetected, "a change in the log does not fit its document");
+}
+
+// New bytes, and then a range of the old version.
+struct Step {
+  std::string_view bytes;
+  uint64_t from = 0;
+  uint64_t length = 0;
+};
+
+Step ReadStep(Reader& in) { return {in.Bytes(), in.Varint(), in.Varint()}; }
+
+std::string_view StepsOf(std::string_view patch) {
+  Reader in(patch);
+  in.Varint();
+  in.Fixed<uint64_t>();
+  return in.rest();
+}
+
+// Joins neighbouring bytes, and neighbouring ranges.
+class StepWriter {
+ public:
+  explicit StepWriter(std::string_view head) : patch_(head) {}
+
+  void AddBytes(std::string_view bytes) {
+    if (length_ > 0 && !bytes.empty()) EndStep();
+    bytes_ += bytes;
+  }
+  void AddRange(uint64_t from, uint64_t length) {
+    if (length_ > 0 && from != from_ + length_) EndStep();
+    if (length_ == 0) from_ = from;
+    length_ += length;
+  }
+  std::string Finish() && {
+    EndStep();
+    return std::move(patch_);
+  }
+
+ private:
+  void EndStep() {
+    PutBytes(patch_, bytes_);
+    PutVarint(patch_, from_);
+    PutVarint(patch_, length_);
+    bytes_.clear();
+    from_ = length_ = 0;
+  }
+
+  std::string patch_;
+  std::string bytes_;
+  uint64_t from_ = 0;
+  uint64_t length_ = 0;
+};
 
 }  // namespace
 
@@ -72,25 +127,56 @@ std::string MakePatch(std::string_view old, std::string_view now) {
 size_t PatchedSize(std::string_view patch) { return Reader(patch).Varint(); }
 
 std::string ApplyPatch(std::string_view old, std::string_view patch) {
-  const auto require = [](bool fits) {
-    if (!fits) Fail(Code::kDataCorruptionDetected, "a change in the log does not fit its document");
-  };
+  RequireFit(PatchedSize(patch) <= 2 * old.size());
+  return ApplyComposedPatch(old, patch);
+}
+
+std::string ApplyComposedPatch(std::string_view old, std::string_view patch) {
   Reader in(patch);
   const uint64_t size = in.Varint();
   const auto checksum = in.Fixed<uint64_t>();
-  require(size <= 2 * old.size());
+  RequireFit(size <= INT32_MAX);
   if (size >= kLargeBlockBytes) ReuseLargeBlocks();
   std::string now;
   now.reserve(size);
   while (!in.done()) {
-    now.append(in.Bytes());
-    const uint64_t from = in.Varint();
-    const uint64_t length = in.Varint();
-    require(from <= old.size() && now.size() <= size);
-    now.append(old.substr(from, length));
+    const Step step = ReadStep(in);
+    now.append(step.bytes);
+    RequireFit(step.from <= old.size() && now.size() <= size);
+    now.append(old.substr(step.from, step.length));
   }
-  require(Checksum(now) == checksum);
+  RequireFit(Checksum(now) == checksum);
   return now;
+}
+
+std::string ComposePatches(std::string_view first, std::string_view second) {
+  std::vector<Step> steps;
+  std::vector<uint64_t> starts{0};  // Of each of those in the middle version, and then its end.
+  for (Reader in(StepsOf(first)); !in.done();) {
+    const Step& step = steps.emplace_back(ReadStep(in));
+    starts.push_back(starts.back() + step.bytes.size() + step.length);
+  }
+  StepWriter out(second.substr(0, second.size() - StepsOf(second).size()));
+  for (Reader in(StepsOf(second)); !in.done();) {
+    auto [bytes, from, length] = ReadStep(in);
+    out.AddBytes(bytes);
+    RequireFit(from <= starts.back() && length <= starts.back() - from);
+    while (length > 0) {
+      const size_t number = std::ranges::upper_bound(starts, from) - starts.begin() - 1;
+      const Step& source = steps[number];
+      const uint64_t offset = from - starts[number];
+      uint64_t taken = std::min(length, starts[number + 1] - from);
+      if (offset < source.bytes.size()) {
+        taken = std::min(taken, source.bytes.size() - offset);
+        out.AddBytes(source.bytes.substr(offset, taken));
+      } else {
+        out.AddRange(source.from + offset - source.bytes.size(), taken);
+      }
+      from += taken;
+      length -= taken;
+    }
+  }
+  return std::move(out).Finish();
 }
 
 }  // namespace underway::effect

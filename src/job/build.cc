@@ -216,12 +216,17 @@ void Builder::Freeze() {
   if (!unflushed_) saver_.FollowWithBarrier();
 }
 
+void Builder::OpenPass(const std::vector<Run>& runs) {
+  if (!pass_) pass_.emplace(env_, files_, speed_, buffers_, runs);
+  SaveIfOverdue();  // It closes the pass if it writes held runs out.
+  if (!pass_) pass_.emplace(env_, files_, speed_, buffers_, runs);
+}
+
 void Builder::Consolidate() {
   if (state_.tally.rewrite_scale == 0) {
     env_.progress.Set(&Tally::rewrite_scale, state_.tally.documents * targets_.size() + 1);
   }
-  if (!pass_) pass_.emplace(env_, files_, speed_, buffers_, state_.runs.consolidation->inputs);
-  SaveIfOverdue();
+  OpenPass(state_.runs.consolidation->inputs);
   pass_->Consolidate(state_.runs);
   if (!state_.runs.consolidation) pass_.reset();
   Save();
@@ -232,12 +237,11 @@ void Builder::Merge() {
   if (env_.progress.Read().tally.entries == 0) {
     env_.progress.Set(&Tally::entries, EntryCount(state_.runs.runs));
   }
-  if (!pass_) pass_.emplace(env_, files_, speed_, buffers_, state_.runs.runs);
   if (state_.references && !referenced_) {
     referenced_ = store_.Current();
     store_.Barrier();
   }
-  SaveIfOverdue();
+  OpenPass(state_.runs.runs);
   if (AwaitsNextSlice()) return DrainSlice();
   pass_->Merge(targets_, referenced_ ? &FindCollection(*referenced_, work_.collection) : nullptr,
                state_.merge_left, state_.slice_end.value_or(AllSlots().end), state_.runs,
@@ -245,8 +249,7 @@ void Builder::Merge() {
                unflushed_ ? store::Store::Flush::kSkip : store::Store::Flush::kFirst);
   // A file could not prove this round's ingest.
   if (!state_.witness) needs_barrier_ = true;
-  // Under a limit, scanning held runs again would take longer than a crash may cost.
-  if (!state_.merge_left.empty()) return env_.throttle.rate() == 0 ? SaveAsItIs() : Save();
+  if (!state_.merge_left.empty()) return Save();
 
   state_.phase = Phase::kDrain;
   state_.runs = {};
@@ -383,6 +386,12 @@ void Builder::NextPass() {
 void Builder::Finish(const std::function<void()>& before_barrier) {
   env_.progress.Complete();
   store_.Run([&](store::Step& step) {
+    // The plan that allowed the switch may be older than the catalog.
+    const store::CollectionView& collection = FindCollection(step.before(), work_.collection);
+    if (const auto& next = collection.layout().next;
+        migrating() && !env_.in_place && next && next->format != collection.definition().format) {
+      Fail(Code::kIndexBuildAborted, "the new format is no longer wanted");
+    }
     ForEachTarget(step, &store::Step::Complete);
     if (migrating()) step.Switch(work_.collection);
     step.DeleteJobRecord(work_.record);

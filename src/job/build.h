@@ -10,8 +10,8 @@
 // If much was written during the merge, the job catches up: it freezes the side buffer again, and
 // merges that into tables above the first. So the drain, which has one thread, gets only the rest.
 //
-// A build whose scan ends within about a round holds its runs in memory. Its checkpoints list
-// their documents as still to scan, so a crash costs that one round more. If each later phase
+// A build whose scan ends within about a round holds its runs in memory. Its record lists
+// their documents as still to scan, and its next checkpoint writes them out. If each later phase
 // ends within a round too, it causes no flush at all: see store/finished_indexes.h.
 //
 // Why most checkpoints need no barrier: the scan reads table files and the merge a frozen buffer,
@@ -82,6 +82,7 @@ class Builder {
   RangeSet ScanReach();
   void RaiseMark(uint64_t round_documents);
   void Freeze();
+  void OpenPass(const std::vector<Run>& runs);
   void Consolidate();
   void Merge();
   void CatchUp();
@@ -108,7 +109,6 @@ class Builder {
   void SetMark(store::Step& step) const;
   std::string Record(const Edit& edit);
   void Save(const Edit& edit = {});
-  void SaveAsItIs(const Edit& edit = {});
   void SaveIfOverdue();
 
   const Environment& env_;

@@ -30,11 +30,6 @@ void Builder::Save(const Edit& edit) {
     const runtime::Task task(store_.scheduler(), runtime::Priority::kJob, env_.TaskOptions());
     if (state_.runs.WriteOut(files_)) pass_.reset();  // Its readers hold them too.
   }
-  SaveAsItIs(edit);
-}
-
-// Held runs stay in memory.
-void Builder::SaveAsItIs(const Edit& edit) {
   head_start_.reset();
   std::string encoded = Record(edit);
   saver_.Wait();  // So that the last checkpoint's file is among the unnamed.
@@ -62,7 +57,7 @@ void Builder::SaveIfOverdue() {
   };
   if (overdue()) saver_.Wait();
   if (!overdue()) return;
-  SaveAsItIs();
+  Save();
   saver_.Wait();
 }
 

@@ -45,7 +45,7 @@ void Fields(Is<Checkpoint> auto& c, auto visit) {
         c.serial, c.whole_documents, c.references, c.witness, c.unproven, c.slice_end);
 }
 void Fields(Is<VerdictCheckpoint> auto& c, auto visit) {
-  visit(c.index, c.target, c.left, c.checked);
+  visit(c.index, c.target, c.left, c.checked, c.documents);
 }
 void Fields(Is<Digest> auto& d, auto visit) { visit(d.count, d.documents, d.keys); }
 void Fields(Is<ComparisonCheckpoint> auto& c, auto visit) {

@@ -55,6 +55,7 @@ struct VerdictCheckpoint {
   store::Prefix target;        // A migration gives the index another.
   RangeSet left;
   uint64_t checked = 0;
+  uint64_t documents = 0;  // When the search began.
 
   bool operator==(const VerdictCheckpoint&) const = default;
 };

@@ -160,7 +160,11 @@ class Engine::Parts {
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     const std::lock_guard lock(inbox_->mutex);
     for (const replica::MemberStatus& member : members) {
-      if (member.id != self_ && member.reachable && member.state != replica::State::kSecondary) {
+      const auto report = inbox_->latest.find(member.id);
+      const bool aside = member.state == replica::State::kRecovering &&
+                         report != inbox_->latest.end() && report->second.aside;
+      if (member.id != self_ && member.reachable && member.state != replica::State::kSecondary &&
+          !aside) {
         inbox_->recovering.insert(member.id);
       }
     }

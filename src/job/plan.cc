@@ -65,41 +65,41 @@ uint64_t BytesToBuild(const store::CollectionView& collection, catalog::JobId jo
   }
 }
 
-uint64_t LiveBytes(const store::CollectionView& collection) {
-  uint64_t bytes = 0;
-  for (const store::Target& target : collection.layout().live.targets) {
-    bytes += collection.snapshot().StoredBytes(target.prefix);
-  }
-  return bytes;
-}
-
 // A migration holds the new copy, and the runs that are not yet freed when it is nearly whole.
-uint64_t PeakBytes(const store::CollectionView& collection, const Work& work) {
-  return work.kind == Work::Kind::kMigrate ? LiveBytes(collection) * 3 / 2
-                                           : BytesToBuild(collection, work.job);
+uint64_t PeakBytes(const store::CollectionView& collection, const Work& work, CopySizes& sizes) {
+  if (work.kind != Work::Kind::kMigrate) return BytesToBuild(collection, work.job);
+  return LiveBytes(collection) * 3 / 2 + sizes.Growth(collection);
 }
 
 // A table goes once the scan has passed all of it, and a run's segment once the merge has.
-uint64_t InPlaceBytes(const store::CollectionView& collection) {
-  const uint64_t live = LiveBytes(collection);
-  const uint64_t overlap =
-      collection.snapshot().OverlapBytes(collection.layout().live.documents().prefix);
-  return std::max(overlap + live / 32, live / 6) + kInPlaceSlackBytes;
+uint64_t UnfreedBytes(const store::CollectionView& collection) {
+  return collection.snapshot().OverlapBytes(collection.layout().live.documents().prefix) +
+         LiveBytes(collection) / 32;
 }
 
-// What a job that has begun is expected to add to what its checkpoint holds.
-uint64_t BytesToCome(const store::CollectionView& collection, const Work& work,
-                     const std::vector<store::Target>& targets) {
-  if (targets.empty() || targets[0].mode == store::Mode::kDrain) return 0;
+// What a job's checkpoint holds.
+uint64_t SavedBytes(const store::CollectionView& collection, const Work& work) {
   const store::Snapshot& snapshot = collection.snapshot();
   uint64_t held = 0;
-  for (const store::Target& target : targets) held += snapshot.StoredBytes(target.prefix);
+  for (const store::Target& target :
+       UnfinishedTargets(collection.definition(), collection.layout(), work)) {
+    held += snapshot.StoredBytes(target.prefix);
+  }
   if (const auto saved = DecodeCheckpoint(snapshot.JobRecord(work.record))) {
     for (const Run& run : saved->runs.runs) {
       for (const Segment& segment : run.segments) held += segment.index_offset;
     }
   }
-  return std::max(PeakBytes(collection, work), held) - held;
+  return held;
+}
+
+uint64_t Beyond(uint64_t bytes, uint64_t line) { return bytes - std::min(bytes, line); }
+
+// What a job that has begun is expected to add to what its checkpoint holds.
+uint64_t BytesToCome(const store::CollectionView& collection, const Work& work,
+                     const std::vector<store::Target>& targets, CopySizes& sizes) {
+  if (targets.empty() || targets[0].mode == store::Mode::kDrain) return 0;
+  return Beyond(PeakBytes(collection, work, sizes), SavedBytes(collection, work));
 }
 
 class Planner {
@@ -216,7 +216,7 @@ class Planner {
     const bool turns_back =
         !layout.released() && !layout.deferral->replaying() &&
         (!standing.has_turn || IsPaused(work) || collection.format() == wanted ||
-         (layout.next && layout.next->format != wanted));
+         (layout.next && layout.next->format != wanted) || !StillFitsInPlace(collection, work));
     work.way =
         turns_back || layout.deferral->replaying() ? Work::Way::kReplay : Work::Way::kInPlace;
     Unfinished& unfinished =
@@ -323,7 +323,7 @@ class Planner {
       if (IsPaused(work)) {
         paused_build = true;
       } else if (work.kind == Work::Kind::kBuild || !paused_build) {
-        claimed_[work.kind] += BytesToCome(collection, work, targets);
+        claimed_[work.kind] += BytesToCome(collection, work, targets, *inputs_.sizes);
       }
     }
   }
@@ -337,11 +337,23 @@ class Planner {
     return std::min(copy, std::max(now, kGrownReserveBytes) - now);
   }
 
+  uint64_t GrowthToCome(const store::CollectionView& collection, const Work& work) const {
+    return Beyond(inputs_.sizes->Growth(collection), SavedBytes(collection, work));
+  }
+
   // The collection's tables then leave the store, and need no room for compactions.
-  bool FitsInPlace(const store::CollectionView& collection) const {
+  uint64_t LackInPlace(const store::CollectionView& collection, const Work& work) const {
     const uint64_t live = LiveBytes(collection);
-    const uint64_t others = std::max(inputs_.room.compaction_bytes, live) - live;
-    return InPlaceBytes(collection) + others <= inputs_.room.in_place_bytes;
+    const uint64_t needed = std::max(UnfreedBytes(collection), live / 6) +
+                            GrowthToCome(collection, work) + kInPlaceSlackBytes +
+                            Beyond(inputs_.room.compaction_bytes, live);
+    return Beyond(needed, inputs_.room.in_place_bytes);
+  }
+
+  // Asked until the release. The deferred writes may have taken the slack that was meant for them.
+  bool StillFitsInPlace(const store::CollectionView& collection, const Work& work) const {
+    return UnfreedBytes(collection) + GrowthToCome(collection, work) + kInPlaceSlackBytes / 4 <=
+           inputs_.room.in_place_bytes;
   }
 
   bool MayRelease() const {
@@ -371,7 +383,7 @@ class Planner {
     if (IsPaused(work)) return kPaused;
     if (inputs_.copying) return kCopying;
     if (!unfinished.begun) {
-      claim = PeakBytes(collection, work);
+      claim = PeakBytes(collection, work, *inputs_.sizes);
       needed += CompactionGrowth(live) + claim;  // A build's claim is already twice what it leaves.
     }
     // A drain needs no more room, and frees the side buffer.
@@ -380,11 +392,16 @@ class Planner {
     const bool builds = std::ranges::any_of(collection.layout().live.targets, [](const auto& each) {
       return each.mode != store::Mode::kDirect;
     });
+    std::string advice = migration ? inputs_.standing.advice : "";
     if (migration && inputs_.standing.may_ask && !builds) {
       // One that has begun asks in good time, and goes on beside the old copy meanwhile.
       const bool runs_out =
-          needed > free || (free < live / 8 && free < BytesToCome(collection, work, targets));
-      unfinished.wants_aside = runs_out && FitsInPlace(collection);
+          needed > free ||
+          (free < live / 8 && free < BytesToCome(collection, work, targets, *inputs_.sizes));
+      const uint64_t lack = runs_out ? LackInPlace(collection, work) : 0;
+      if (lack > 0)
+        advice = fmt::format(". With {} MiB more it migrates in place", (lack >> 20) + 1);
+      unfinished.wants_aside = runs_out && lack == 0;
       if (unfinished.wants_aside && MayRelease()) return {};
       if (unfinished.wants_aside && needed > free) {
         return one_in_place_ ? "waiting for another migration in place" : inputs_.standing.wait;
@@ -393,7 +410,7 @@ class Planner {
     if (needed > free) {
       unfinished.stalled = true;
       return fmt::format("waiting for disk space: it needs {} MiB, and jobs may take {} MiB{}",
-                         (needed >> 20) + 1, free >> 20, migration ? inputs_.standing.advice : "");
+                         (needed >> 20) + 1, free >> 20, advice);
     }
     const uint64_t others = claim > 0 ? ClaimedAgainst(work) : 0;
     if (others > 0 && needed + others + Slack(claim + others) > free) {

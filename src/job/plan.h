@@ -10,11 +10,13 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "catalog/catalog.h"
 #include "coordinator/report.h"
+#include "job/copy_size.h"
 #include "job/options.h"
 #include "runtime/disk_ledger.h"
 #include "store/snapshot.h"
@@ -105,6 +107,7 @@ struct PlanInputs {
   TurnsOf turns = EveryTurn;
   bool copying = false;                  // Another member's store is about to replace this one.
   std::vector<catalog::JobId> verdicts;  // Wanted, and not yet reached.
+  std::shared_ptr<CopySizes> sizes = std::make_shared<CopySizes>();
 };
 
 Plan MakePlan(const store::Snapshot& snapshot, const PlanInputs& inputs);

@@ -4,6 +4,8 @@
 // below it. So the layout is the checkpoint, and new writes only ever add to what lies ahead.
 #pragma once
 
+#include <optional>
+
 #include "base/pool.h"
 #include "job/round.h"
 
@@ -19,13 +21,17 @@ class Replay {
   bool Advance();
 
  private:
+  // What a change counts for toward a rate limit.
+  double Weight();
   // Returns how many documents it changed.
-  size_t ApplySome(store::Step& step);
+  size_t ApplySome(store::Step& step, double weight);
 
   const Environment& env_;
   const catalog::CollectionId id_;
   Pool helpers_;
   size_t step_documents_ = 1;
+  std::optional<uint64_t> backlog_;  // When it first met a limit.
+  uint64_t applied_ = 0;             // Since then.
 };
 
 }  // namespace underway::job

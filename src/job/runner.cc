@@ -225,8 +225,10 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     it = it->second.ended ? tasks_.erase(it) : std::next(it);
   }
   const uint64_t wakes = wakes_;
-  PlanInputs inputs{
-      .standing = hooks_.standing(), .turns = hooks_.turns, .copying = hooks_.copying()};
+  PlanInputs inputs{.standing = hooks_.standing(),
+                    .turns = hooks_.turns,
+                    .copying = hooks_.copying(),
+                    .sizes = sizes_};
   for (const auto& [job, verdict] : verdicts_) {
     if (!verdict) inputs.verdicts.push_back(job);
   }
@@ -393,8 +395,11 @@ void Runner::Execute(Task& task) {
   } catch (const std::exception& failure) {
     Failed(task.work, failure);
   }
-  task.progress->ClearAttempts();
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
+  const bool dying = store_failed_;  // The process is about to end, and that counts as a death.
+  lock.unlock();
+  if (!dying) task.progress->ClearAttempts();
+  lock.lock();
   task.ended = true;
   ++wakes_;
   changed_.notify_all();

@@ -109,6 +109,7 @@ class Runner {
   const Options options_;
   const Hooks hooks_;
   MemoryPool memory_;
+  const std::shared_ptr<CopySizes> sizes_ = std::make_shared<CopySizes>();  // For Replan.
   std::mutex lifecycle_;      // Orders Start and Stop.
   std::mutex progress_file_;  // Taken before `mutex_`.
   std::thread supervisor_;

@@ -116,7 +116,10 @@ class DuplicateSearch {
     if (next == ids.end()) return false;
     const store::Prefix target = IndexOf(collection, *next).prefix;
     if (*next != state_.index) {
-      state_ = {.index = *next, .target = target, .left = RangeSet(AllKeys())};
+      state_ = {.index = *next,
+                .target = target,
+                .left = RangeSet(AllKeys()),
+                .documents = state_.documents};
       suspects_.clear();
       cuts_.reset();
     }
@@ -124,7 +127,8 @@ class DuplicateSearch {
     return true;
   }
 
-  // Only a search under a limit visits every key, and so needs to know how many there are.
+  // Only a search under a limit visits every key, and so needs to know how many there are. It
+  // pays for as many as there were at its start, or it would chase inserts for ever.
   void Weigh(const store::CollectionView& collection, const std::vector<catalog::IndexId>& ids) {
     double keys = 0;
     for (const catalog::IndexId id : ids) {
@@ -135,7 +139,10 @@ class DuplicateSearch {
       }
       keys += keys_per_document_.contains(id) ? keys_per_document_.at(id) : 1;
     }
-    key_weight_ = 1 / std::max(keys, 1.0);
+    if (state_.documents == 0) state_.documents = collection.count();
+    const bool paid = static_cast<double>(env_.progress.Read().tally.checked) >
+                      keys * static_cast<double>(state_.documents);
+    key_weight_ = paid ? 0 : 1 / std::max(keys, 1.0);
     env_.progress.Set(&Tally::verdict_entries,
                       static_cast<uint64_t>(keys * static_cast<double>(collection.count())));
   }
@@ -178,7 +185,8 @@ class DuplicateSearch {
     if (index.prefix != state_.target) return round.End();
     // A limit counts documents, and the phase keeps to it like any other.
     using Visit = store::DuplicateScan::Visit;
-    const Visit visit = env_.throttle.rate() == 0 ? Visit::kSuspects : Visit::kEveryKey;
+    const Visit visit =
+        env_.throttle.rate() == 0 || key_weight_ == 0 ? Visit::kSuspects : Visit::kEveryKey;
     for (store::DuplicateScan scan(collection, index, {piece.begin, piece.end}, visit);
          scan.Next();) {
       if (scan.duplicated()) {

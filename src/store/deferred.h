@@ -3,6 +3,8 @@
 //   key                          value
 //   _id key                      kDeleted; or kPut and the document; or kPatched and a varint count
 //   _id key, number (4 bytes)    a patch of the stored document. Those past the count are stale
+//
+// Apply composes each new patch with the last one. Only release 0.6.0 wrote a count above 1.
 #pragma once
 
 #include <cstdint>

@@ -2,8 +2,9 @@
 
 import os
 
+import pymongo
 import pytest
-from harness import underway, wait_until
+from harness import TIMEOUT, underway, wait_until
 from job_tools import Invoices
 from migrations.test_migration_in_place import FREE_BYTES, serves
 from own_disk import own_disk
@@ -64,6 +65,18 @@ def test_the_leader_keeps_a_successor_during_a_turn(make_set):
     leader.kill()
     invoices.write_batch()
     assert members.leader() is whole
+
+
+def test_other_builds_commit_with_the_vote_of_the_member_that_is_aside(make_set):
+    members = tight_set(make_set)
+    *_, whole = pause_a_turn(members)
+    notes = members.client.shop.notes
+    notes.insert_one({"a": 1, "b": 1, "c": 1})
+    with pymongo.timeout(TIMEOUT):
+        notes.create_indexes([pymongo.IndexModel("a")], commitQuorum="votingMembers")
+        whole.kill()
+        notes.create_index("b")
+        notes.create_index("c", unique=True)
 
 
 def test_a_paused_turn_ends_if_no_other_member_may_lead(make_set):

@@ -60,5 +60,22 @@ TEST(Patch, ItsEntryHasVersionFiveAndOnlyTheId) {
   EXPECT_EQ(write.patch, "patch");
 }
 
+TEST(Patch, AnyNumberComposeIntoOneThatIsNoLargerThanTheDocument) {
+  std::mt19937 random(2);
+  for (const int letters : {1, 2, 256}) {
+    const std::string first = Text(random, 70'000, letters);
+    std::string now = first, composed = MakePatch(first, first);
+    while (now.size() < 3 * first.size()) {
+      const std::string old = now;
+      now.replace(random() % now.size(), random() % 500, Text(random, random() % 1500, letters));
+      composed = ComposePatches(composed, MakePatch(old, now));
+      ASSERT_TRUE(ApplyComposedPatch(first, composed) == now);
+      ASSERT_LT(composed.size(), now.size());
+    }
+    EXPECT_THROW(ComposePatches(MakePatch(first, first), MakePatch(now, now + "x").substr(0, 13)),
+                 Error);
+  }
+}
+
 }  // namespace
 }  // namespace underway::effect

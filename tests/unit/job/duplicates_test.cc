@@ -249,5 +249,20 @@ TEST_P(DuplicatesTest, MatchesAModelThroughRestartsFlushesAndCompactions) {
   EXPECT_GT(Expected().size(), 50);
 }
 
+TEST_P(DuplicatesTest, AVerdictsLimitCoversOnlyTheKeysOfItsStart) {
+  Begin(2000);
+  while (Advance()) continue;
+  db_->Change(catalog::Enforce{job_});
+  const Work work{Work::Kind::kVerdict, RecordKey(RecordKind::kVerdict, job_), Definition().id,
+                  job_};
+  const VerdictCheckpoint begun{
+      .index = Definition().indexes.back().id, .left = RangeSet(AllKeys()), .documents = 2};
+  store().Run([&](store::Step& step) { step.PutJobRecord(work.record, Encode(begun)); });
+  throttle_.SetRate(20);  // 100 s, if later inserts counted.
+  const Clock::time_point began = Clock::now();
+  EXPECT_FALSE(ReachVerdict(*env_, work).value().duplicates);
+  EXPECT_LT(Clock::now() - began, std::chrono::seconds(90));
+}
+
 }  // namespace
 }  // namespace underway::job

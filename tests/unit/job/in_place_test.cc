@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "effect/patch.h"
+#include "job/drain.h"
 #include "job/replay.h"
 #include "unit/job/fixture.h"
 
@@ -42,6 +43,16 @@ class InPlaceTest : public JobTest {
     return write;
   }
 
+  void Apply(const effect::Write& write) {
+    db_->Apply({effect::Encode({.body = effect::Writes{id_, {write}}})});
+  }
+
+  void Store(int id, size_t bytes, const std::string& mark) {
+    bson::Builder out;
+    out.Add("_id", id).Add("mark", bson::Binary{mark}).Add("scan", std::string(bytes, 'x'));
+    Apply(WriteOf(id, out.Finish()));
+  }
+
   void Write(int writes) {
     std::vector<std::string> entries;
     for (int i = 0; i < writes; ++i) {
@@ -61,12 +72,12 @@ class InPlaceTest : public JobTest {
   }
 
   Plan TightPlan() {
-    return MakePlan(*db_->Current(),
-                    {.room = {.bytes = room_, .in_place_bytes = 1 << 30}, .standing = standing_});
+    return MakePlan(*db_->Current(), {.room = {.bytes = room_, .in_place_bytes = room_in_place_},
+                                      .standing = standing_});
   }
 
   // One round of what is planned, by a new worker as after a restart. False if there is none.
-  bool Round() {
+  bool Round(int writes = 2) {
     held_.reset();
     const Plan plan = TightPlan();
     if (plan.work.empty()) return false;
@@ -85,7 +96,7 @@ class InPlaceTest : public JobTest {
       for (int rounds = 0; rounds < 6 && replay.Advance();) ++rounds;
     } else if (Release release(env, work); work.way == Way::kInPlace && release.Advance()) {
       if (std::exchange(deferred_, true))
-        while (release.Advance()) Write(2);
+        while (release.Advance()) Write(writes);
     } else {
       Builder builder(env, work);
       builder.Advance();
@@ -125,6 +136,7 @@ class InPlaceTest : public JobTest {
 
   catalog::CollectionId id_ = 0;
   uint64_t room_ = 0;
+  uint64_t room_in_place_ = 1 << 30;
   Standing standing_{.may_ask = true, .has_turn = true};
   bool deferred_ = false;
   int patches_ = 0;
@@ -194,6 +206,69 @@ TEST_F(InPlaceTest, ALostTableIsDamageAndNeverAnEmptyCollection) {
   fs::remove(OldTablesLeft().at(0));
   EXPECT_THROW(ExpectEnd(kFormat2), Error);
   EXPECT_TRUE(Released());
+}
+
+TEST_F(InPlaceTest, TheBufferHoldsOnePatchForEachDocument) {
+  Load(100);
+  Store(0, 100'000, "first");
+  StartMigration(kFormat2);
+  while (!Released()) Round(/*writes=*/0);
+  for (int i = 0; i < 50; ++i) Store(0, 100'000 + 10'000 * i, RandomBytes(1000));
+  EXPECT_EQ(patches_, 50);
+  EXPECT_EQ(CountSideRecords(*db_->Current(), View().layout().deferral->buffer), 2);
+  while (Round(/*writes=*/0)) continue;
+  ExpectEnd(kFormat2);
+}
+
+TEST_F(InPlaceTest, AStepOfTheReplayIsBoundedByTheDocumentsThatItRewrites) {
+  constexpr int kFirstLarge = 10'000, kLarge = 6;
+  Load(300);
+  for (int i = 0; i < kLarge; ++i) Store(kFirstLarge + i, 1 << 20, "old");
+  StartMigration(kFormat2);
+  while (!Released()) Round(/*writes=*/0);
+  for (int id = 0; id < 100; ++id) Store(id, 10, "new");
+  for (int i = 0; i < kLarge / 2; ++i) Store(kFirstLarge + i, 1 << 20, "new");
+  for (int i = kLarge / 2; i < kLarge; ++i) Apply(WriteOf(kFirstLarge + i, std::nullopt));
+  while (!View().layout().deferral->replaying()) Round(/*writes=*/0);
+
+  const store::Prefix buffer = View().layout().deferral->buffer;
+  const std::string first_large = bson::Key(bson::OwnedValue::Int64(kFirstLarge));
+  ASSERT_TRUE(db_->Current()->Scan(buffer, {first_large, ""}).Valid());
+  int ends_among_large = 0;
+  for (Replay replay(*env_, id_); replay.Advance();) {  // A round is one step.
+    ends_among_large += View().layout().deferral->from > first_large;
+  }
+  EXPECT_EQ(ends_among_large, kLarge - 1);
+  ExpectEnd(kFormat2);
+}
+
+TEST_F(InPlaceTest, KeepsItsOldCopyUnlessALargerNewOneFits) {
+  constexpr uint64_t kSlack = 128 << 20;
+  Load(0);
+  std::vector<bson::Document> documents;
+  for (int id = 0; id < 1500; ++id) {
+    bson::Builder out;
+    out.Add("_id", id).Add("firm", bson::Binary{RandomBytes(500)}).OpenArray("tags");
+    for (int tag = 0; tag < 8; ++tag) out.Push(tag);
+    model_[id] = documents.emplace_back(out.Close().Finish()).bytes();
+  }
+  db_->Put(kNs, documents);
+  store().Barrier();
+  const uint64_t old_bytes = LiveBytes(View());
+  const catalog::JobId job = StartMigration(kFormat2);
+  const uint64_t growth = CopySizes().Growth(View());
+  room_in_place_ = kSlack + 2 * old_bytes;
+  EXPECT_THAT(TightPlan().unfinished[job].note, HasSubstr("more it migrates in place"));
+
+  room_in_place_ += growth;
+  ASSERT_TRUE(Round(/*writes=*/0) && Deferring() && !Released());
+  const uint64_t enough = std::exchange(room_in_place_, growth);
+  EXPECT_EQ(TightPlan().work.at(0).way, Way::kReplay);
+  room_in_place_ = enough;
+  while (Round(/*writes=*/0)) continue;
+  ExpectEnd(kFormat2);
+  EXPECT_LT(LiveBytes(View()), old_bytes + growth);
+  EXPECT_GT(LiveBytes(View()), old_bytes + growth / 2);
 }
 
 class InPlacePhaseTest : public InPlaceTest, public testing::WithParamInterface<int> {

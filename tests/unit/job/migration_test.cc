@@ -271,5 +271,15 @@ INSTANTIATE_TEST_SUITE_P(Clusters, PaddedMigrationTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(Clusters, MigrationTest, testing::Bool());
 INSTANTIATE_TEST_SUITE_P(Clusters, SmallMigrationTest, testing::Bool());
 
+TEST_F(JobTest, ASwitchToAFormatThatIsNoLongerWantedIsGivenUp) {
+  Fill(100);
+  Commit(StartMigration(kFormat2));
+  work_ = CurrentPlan().work.at(0);
+  builder_.emplace(*env_, work_,
+                   SwitchTurn{.await = [&] { return StartMigration(kFormat1) != 0; }});
+  EXPECT_THROW(while (builder_->Advance()) continue, Error);
+  EXPECT_EQ(Layout().live.format, kFormat1);
+}
+
 }  // namespace
 }  // namespace underway::job

@@ -1,0 +1,13 @@
+# A rate limit pays for the work that a phase found
+
+**Problem.** The verdict and the replay work toward an end that inserts move. Under a limit below the rate of inserts, neither ended (KB1310 and KB1311).
+
+| Option | Outcome |
+|---|---|
+| Stop the verdict at the last key of its start | On paper. Keys such as `{firm, number}` rise within every firm |
+| Weigh each key by the documents at the start over the documents now | On paper. A queue inserts and deletes at one rate, so its weight never falls |
+| Do not limit the replay | On paper. `docsPerSecond` would no longer hold for each phase |
+| Charge as many items as the phase found at its start, and no more | **Chosen.** The limited part takes at most the collection's documents over the limit, whatever is written |
+
+The rest is paced by the scheduler, like any job without a limit. The verdict keeps its count in its checkpoint. The replay counts again after a restart, but
+a larger backlog lowers the weight of each change, so it still gains.

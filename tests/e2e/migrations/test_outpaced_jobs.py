@@ -1,0 +1,69 @@
+"""Every kind of job ends under a rate limit, though inserts are five times as fast."""
+
+import contextlib
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import pytest
+from harness import wait_until
+from job_tools import BY_FIRM, BY_SERIAL, Invoices, invoice
+from migrations.test_migration_in_place import serves
+from migrations.test_service_during_a_turn import make_tight
+from pymongo import ReplaceOne
+
+DOCUMENTS, LIMIT = 300, 200
+BATCH, BATCH_SECONDS = 100, 0.1
+
+
+@contextlib.contextmanager
+def rising_inserts_and_a_hot_document(invoices):
+    stop = threading.Event()
+    hot = invoices.model[0]
+    hot["pdf"] = os.urandom(100_000)
+
+    def run():
+        number = 10**6
+        while not stop.wait(BATCH_SECONDS):
+            hot["preview"] = os.urandom(1000)
+            batch = [hot]
+            for _ in range(BATCH):
+                number += 1
+                batch.append(invoice(number, invoices.rng) | {"serial": f"rising-{number}"})
+            invoices.model |= {each["_id"]: each for each in batch}
+            writes = [ReplaceOne({"_id": each["_id"]}, each, upsert=True) for each in batch]
+            wait_until(partial(invoices.collection.bulk_write, writes), "a batch")
+
+    with ThreadPoolExecutor() as pool:
+        traffic = pool.submit(run)
+        try:
+            yield
+        finally:
+            stop.set()
+        traffic.result()
+
+
+@pytest.mark.parametrize("index", [BY_FIRM, BY_SERIAL], ids=["plain", "unique"])
+def test_a_build_ends(make_set, index):
+    members = make_set(1)
+    invoices = Invoices(members, count=DOCUMENTS)
+    with rising_inserts_and_a_hot_document(invoices):
+        invoices.build(index, rate=LIMIT).await_phase(members.leader(), "done")
+    invoices.check(index)
+
+
+def test_a_migration_ends_in_place_and_beside_the_old_copy(make_set):
+    members = make_set(3, start=False)
+    tight = members.members[0]
+    make_tight(tight)
+    invoices = Invoices(members.start(), count=DOCUMENTS)
+    with rising_inserts_and_a_hot_document(invoices):
+        job = invoices.migrate(2, rate=LIMIT)
+        wait_until(lambda: "for lack of room for two copies" in tight.log(), "the turn")
+        for percent in (1, 60, 90, 98):
+            job.wait(tight, lambda state, least=percent: state["percent"] >= least, f"{percent}%")
+        for member in members.members:
+            job.await_phase(member, "done")
+        wait_until(lambda: serves(tight), "it to serve again")
+    invoices.check()
