@@ -9,5 +9,8 @@
 | Do not limit the replay | On paper. `docsPerSecond` would no longer hold for each phase |
 | Charge as many items as the phase found at its start, and no more | **Chosen.** The limited part takes at most the collection's documents over the limit, whatever is written |
 
+That alone left a unique build of 300 documents at 29 s in the test, since the collection had grown many times over before its verdict began. So the
+verdict, the comparison and the replay also scale their charge to the documents that were scanned, as the drain does.
+
 The rest is paced by the scheduler, like any job without a limit. The verdict keeps its count in its checkpoint. The replay counts again after a restart, but
 a larger backlog lowers the weight of each change, so it still gains.

@@ -122,8 +122,10 @@ bool Comparison::Advance() {
 
 void Comparison::Read(Round& round, Range piece, std::vector<Digest>& digests) const {
   const auto slot = static_cast<uint8_t>(piece.begin[0]);
+  const double share =
+      env_.progress.ScanShare(env_.progress.Read().tally.comparable / digests.size());
   Round::Stride stride(round, &Tally::compared,
-                       digests.size() == 1 ? 0 : 1.0 / static_cast<double>(digests.size()));
+                       digests.size() == 1 ? 0 : share / static_cast<double>(digests.size()));
   Digest digest;
   for (store::DocumentScan scan(sources_[slot], sort::EntryRange(piece)); scan.Valid();
        scan.Next()) {

@@ -151,6 +151,11 @@ void Progress::Raise() {
            .buffered = tally_.buffered};
 }
 
+double Progress::ScanShare(uint64_t documents) const {
+  const std::lock_guard lock(mutex_);
+  return high_.scanned == 0 || documents == 0 ? 1 : Share(high_.scanned, documents);
+}
+
 Reading Progress::Read() const {
   const std::lock_guard lock(mutex_);
   Reading reading{.phase = phase_, .tally = tally_, .high = high_};

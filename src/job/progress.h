@@ -100,6 +100,9 @@ class Progress {
   void Complete();
 
   Reading Read() const;
+  // Scales a later phase's charge to the rate limit, so that it takes no longer than the scan,
+  // however many `documents` inserts have brought it.
+  double ScanShare(uint64_t documents) const;
 
  private:
   void RestartPace();

@@ -91,17 +91,14 @@ void Apply(const store::CollectionView& collection, const Deferred& deferred, st
 Replay::Replay(const Environment& env, catalog::CollectionId collection)
     : env_(env), id_(collection), helpers_("replay", kHelpers) {}
 
-// Only the backlog counts, and as in a drain, for no more than the collection. If later writes
+// Only the backlog counts. If later writes
 // counted too, inserts above the limit would keep the member aside for ever.
 double Replay::Weight() {
   if (env_.throttle.rate() == 0) return 0;
   const std::shared_ptr<const store::Snapshot> snapshot = env_.store.Current();
   const store::CollectionView& collection = FindCollection(*snapshot, id_);
   if (!backlog_) backlog_ = CountSideRecords(*snapshot, collection.layout().deferral->buffer);
-  if (applied_ >= *backlog_) return 0;
-  const uint64_t scanned = env_.progress.Read().high.scanned;
-  return Tally{.documents = scanned != 0 ? scanned : collection.count(), .side_records = *backlog_}
-      .SideRecordWeight();
+  return applied_ < *backlog_ ? env_.progress.ScanShare(*backlog_) : 0;
 }
 
 bool Replay::Advance() {

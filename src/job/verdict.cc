@@ -142,7 +142,7 @@ class DuplicateSearch {
     if (state_.documents == 0) state_.documents = collection.count();
     const bool paid = static_cast<double>(env_.progress.Read().tally.checked) >
                       keys * static_cast<double>(state_.documents);
-    key_weight_ = paid ? 0 : 1 / std::max(keys, 1.0);
+    key_weight_ = paid ? 0 : env_.progress.ScanShare(state_.documents) / std::max(keys, 1.0);
     env_.progress.Set(&Tally::verdict_entries,
                       static_cast<uint64_t>(keys * static_cast<double>(collection.count())));
   }
