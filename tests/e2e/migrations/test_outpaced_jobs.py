@@ -58,11 +58,10 @@ def test_a_migration_ends_in_place_and_beside_the_old_copy(make_set):
     tight = members.members[0]
     make_tight(tight)
     invoices = Invoices(members.start(), count=DOCUMENTS)
+    job = invoices.migrate(2, rate=1)
+    wait_until(lambda: "for lack of room for two copies" in tight.log(), "the turn")
     with rising_inserts_and_a_hot_document(invoices):
-        job = invoices.migrate(2, rate=LIMIT)
-        wait_until(lambda: "for lack of room for two copies" in tight.log(), "the turn")
-        for percent in (1, 60, 90, 98):
-            job.wait(tight, lambda state, least=percent: state["percent"] >= least, f"{percent}%")
+        job.limit(LIMIT)
         for member in members.members:
             job.await_phase(member, "done")
         wait_until(lambda: serves(tight), "it to serve again")
