@@ -18,7 +18,9 @@ constexpr size_t kLeastTaskIds = 200;
 constexpr size_t kMaxTaskIds = 1000;
 constexpr size_t kMaxTaskIdBytes = 256 << 10;
 constexpr size_t kMaxRangeTasks = 1024;
-constexpr size_t kMaxSuspects = 100'000;  // Of one kind in one collection.
+constexpr size_t kMaxSuspects = 100'000;       // That differ in one collection.
+constexpr size_t kMaxRefusedBytes = 12 << 20;  // Of one collection: about 100,000 short `_id`s.
+constexpr size_t kSuspectBytes = 100;
 // With more, a restart copies their collection again.
 constexpr size_t kMaxSavedIds = 500;
 // A key's former holder may be written in the same round as the second attempt.
@@ -339,6 +341,7 @@ void Copier::JudgeFailure(Collection& collection, const Error& error) const {
 
 void Copier::JudgeRefusals(Collection& collection, bool complete) {
   const auto before = std::exchange(collection.refused, {});
+  size_t bytes = 0;
   for (const Finding& finding : collection.findings) {
     if (finding.kind != Finding::Kind::kRefused || collection.overflowed_at != 0) continue;
     const std::string key = bson::Key(finding.id);
@@ -346,7 +349,8 @@ void Copier::JudgeRefusals(Collection& collection, bool complete) {
     if (complete && collection.indexes == IndexState::kMatched && passed_ > suspect.time) {
       suspect = {finding.id, read_time_, suspect.strikes + 1};
     }
-    const bool overflows = collection.refused.size() > kMaxSuspects;
+    bytes += kSuspectBytes + key.size();
+    const bool overflows = bytes > kMaxRefusedBytes;
     if (suspect.strikes == kStrikes || (overflows && ++collection.overflows == kStrikes)) {
       throw Halt("the document {:.200} of {} conflicts with another that the target has: {}",
                  bson::ToJson(finding.id), collection.pair.ns, finding.reason);

@@ -3,8 +3,9 @@
 import contextlib
 import struct
 
+import pytest
 from bson.raw_bson import RawBSONDocument
-from harness import wait_until
+from harness import BINARY, wait_until
 from mirror_tools import assert_equal, watched_mirror
 from mongodb import WITH_FAIL_POINTS, MongoSet, fail_point
 
@@ -129,3 +130,22 @@ def test_collections_that_wait_for_their_turn_take_little_room_in_the_record(mak
     with watched_mirror(make_mirror, source, target, before) as mirror:
         mirror.finish()
     assert ranges[0] == 2
+
+
+@pytest.mark.skipif("san/" in BINARY, reason="its size takes minutes under a sanitizer")
+def test_more_refusals_than_can_be_listed_are_no_conflict(make_set, make_mirror):
+    """KB1272. The keys' new holders are read long before their old holders' deletes arrive."""
+    old, new, count = make_set(1, name="old"), make_set(1, name="new"), 125_000
+    c = old.client.shop.c
+    c.insert_many({"_id": n, "n": n} for n in range(count))
+    c.insert_many({"number": list(range(n, n + 5))} for n in range(0, count, 5))
+    c.create_index("number", unique=True, sparse=True)
+    make_mirror(old, new).start().following().finish()
+    c = new.client.shop.c
+    for _ in range(2):
+        c.update_many({"n": {"$exists": True}}, {"$inc": {"changes": 1}})
+    c.delete_many({"n": None})
+    c.update_many({}, [{"$set": {"number": "$n"}}])
+    back = make_mirror(new, old)
+    back.start().following().finish()
+    assert_equal(back)
