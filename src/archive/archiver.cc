@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "base/pool.h"
 #include "bson/fields.h"
+#include "effect/entry.h"
 #include "member/directory_lock.h"
 
 namespace underway::archive {
@@ -36,12 +37,6 @@ bool NeedsOperator(const Error& error) {
 
 void WarnOfDamage(const Error& error) { LogWarning("{}", error.what()); }
 
-// Where the saved log ends, or where it can begin.
-struct Head {
-  Point point;
-  int64_t time_ms = 0;
-};
-
 class Archiver {
  public:
   Archiver(const Options& options, const Folder& folder, const Contents& contents)
@@ -50,14 +45,11 @@ class Archiver {
         topology_(std::make_shared<client::Topology>(options.uri)),
         guard_(contents.bases().empty() ? "" : contents.bases().back().set_id),
         log_source_(topology_, guard_, ""),
+        heads_(contents.Heads()),
         base_source_(topology_, guard_,
                      contents.bases().empty() ? "" : contents.bases().back().member),
         needs_base_(contents.bases().empty()) {
-    if (needs_base_) return;
-    const Base& base = contents.bases().back();
-    const std::vector<const Slice*> log = contents.LogAfter(base.point);
-    head_ =
-        log.empty() ? Head{base.point, base.time_ms} : Head{log.back()->last, log.back()->time_ms};
+    if (!needs_base_) TakeNextHead();
   }
 
   void Run(const std::function<bool()>& stopped) {
@@ -124,11 +116,8 @@ class Archiver {
     Batch batch = log_source_.ReadAfter(head.point);
     if (batch.entries.empty()) return false;
     if (batch.last.history != head.point.history) SaveSlice();
-    if (pending_.empty()) slice_.before = head.point;
-    slice_.last = head.point = batch.last;
-    slice_.time_ms = head.time_ms = batch.time_ms != 0 ? batch.time_ms : head.time_ms;
-    pending_bytes_ += batch.bytes;
-    std::ranges::move(batch.entries, std::back_inserter(pending_));
+    for (raft::Entry& entry : batch.entries) Append(head, batch.last.history, std::move(entry));
+    if (head.next_base && head.point.position >= *head.next_base) TakeNextHead();
     return batch.more;
   } catch (const Error& error) {
     if (error.code() != Code::kChangeStreamHistoryLost) throw;
@@ -136,6 +125,10 @@ class Archiver {
     LogWarning(
         "the archive has a gap, since {}. The times from {} until the next base cannot be restored",
         error.what(), FormatInstant(head.time_ms + 1));
+    if (head.next_base) {
+      TakeNextHead();
+      return true;
+    }
     head_.reset();
     const std::lock_guard lock(mutex_);
     begun_base_.reset();
@@ -144,13 +137,36 @@ class Archiver {
     return false;
   }
 
+  void TakeNextHead() {
+    SaveSlice();
+    head_ = heads_.front();
+    heads_.erase(heads_.begin());
+  }
+
+  void Append(Head& head, uint64_t history, raft::Entry entry) {
+    const std::string_view data = entry.kind == raft::EntryKind::kData ? entry.payload.bytes() : "";
+    const std::optional<Stamp> stamp = effect::StampOf(data);
+    const bool begins_setback = effect::SetbackOf(data) && stamp->wall_ms != stood_ms_;
+    if (begins_setback) SaveSlice();  // See setback.h.
+    if (stamp && !effect::HasLateStamp(data) && stamp->wall_ms != head.time_ms) {
+      if (head.time_ms == stood_ms_) SaveSlice();
+      head.time_ms = stamp->wall_ms;
+    }
+    if (begins_setback) stood_ms_ = stamp->wall_ms;
+    if (pending_.empty()) slice_.before = head.point;
+    slice_.last = head.point = {history, entry.position};
+    slice_.time_ms = head.time_ms;
+    pending_bytes_ += sizeof entry + entry.payload.bytes().size();
+    pending_.push_back(std::move(entry));
+  }
+
   void SaveSlice() {
     if (pending_.empty()) return;
     folder_.AddSlice(slice_, pending_);
     pending_.clear();
     pending_bytes_ = 0;
     saved_at_ = Clock::now();
-    if (!needs_base_ && saved_at_ >= report_at_) Report(slice_.time_ms);
+    if (!needs_base_ && heads_.empty() && saved_at_ >= report_at_) Report(slice_.time_ms);
   }
 
   // So that the set can raise the alarm even if this process is gone.
@@ -273,6 +289,9 @@ class Archiver {
   std::stop_source stop_;
 
   Source log_source_;
+  // A base can be saved before the log that leads to it, so a start may find several to go on from.
+  std::vector<Head> heads_;
+  int64_t stood_ms_ = 0;      // The stamps' time in the last setback.
   std::optional<Head> head_;  // Empty in a gap. It includes the pending entries.
   Slice slice_;
   std::vector<raft::Entry> pending_;

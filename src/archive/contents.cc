@@ -6,7 +6,8 @@ namespace underway::archive {
 
 Contents::Contents(std::vector<Base> bases, std::vector<Slice> slices)
     : bases_(std::move(bases)), slices_(std::move(slices)) {
-  std::ranges::sort(bases_, {}, &Base::time_ms);
+  std::ranges::sort(bases_, {},
+                    [](const Base& base) { return std::pair(base.time_ms, base.point.position); });
   std::ranges::sort(slices_, {}, &Slice::last);
   for (size_t i = 0; i < slices_.size(); ++i) {
     const Slice& slice = slices_[i];
@@ -35,6 +36,20 @@ std::vector<const Slice*> Contents::LogAfter(Point point, int64_t until_ms) cons
     point = slice->last;
   }
   return log;
+}
+
+std::vector<Head> Contents::Heads() const {
+  std::vector<Head> heads;
+  for (const Base& base : bases_) {
+    const std::vector<const Slice*> log = LogAfter(base.point);
+    const Head head =
+        log.empty() ? Head{base.point, base.time_ms} : Head{log.back()->last, log.back()->time_ms};
+    // One that has passed the base is either this log, or one that a force has undone.
+    if (!heads.empty() && heads.back().point.position >= base.point.position) heads.pop_back();
+    if (!heads.empty() && !heads.back().next_base) heads.back().next_base = base.point.position;
+    heads.push_back(head);
+  }
+  return heads;
 }
 
 std::vector<Range> Contents::Ranges() const {
@@ -77,11 +92,26 @@ std::vector<const Base*> Contents::BasesFor(int64_t time_ms) const {
   return found;
 }
 
+int64_t Contents::GoBack(int64_t from_ms, int64_t by_ms) const {
+  std::vector<int64_t> times = {bases_.front().time_ms};
+  for (const Slice& slice : slices_) {
+    if (slice.time_ms < from_ms) times.push_back(slice.time_ms);
+  }
+  std::ranges::sort(times, std::greater());
+  for (const int64_t time_ms : times) {
+    const int64_t step_ms = std::min(from_ms - time_ms, kLongestStepMs);
+    if (by_ms <= step_ms) break;
+    by_ms -= step_ms;
+    from_ms = time_ms;
+  }
+  return from_ms - by_ms;
+}
+
 Contents::Expired Contents::ExpiredAfter(int64_t keep_ms) const {
   Expired expired;
   const std::vector<Range> ranges = Ranges();
   if (ranges.empty()) return expired;
-  const int64_t cutoff_ms = ranges.back().latest_ms - keep_ms;
+  const int64_t cutoff_ms = GoBack(ranges.back().latest_ms, keep_ms);
   size_t oldest = 0;
   for (; oldest + 1 < bases_.size() && bases_[oldest + 1].time_ms < cutoff_ms; ++oldest) {
     expired.bases.push_back(&bases_[oldest]);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -13,6 +14,9 @@
 #include "archive/remote_checkpoint.h"
 
 namespace underway::archive {
+
+// An idle set logs its time every 1 to 1.5 s. A longer step is an outage, or a jump of the clock.
+inline constexpr int64_t kLongestStepMs = 5000;
 
 // Names an entry, and all those before it. See base/history.h.
 struct Point {
@@ -41,6 +45,13 @@ struct Slice {
   uint64_t checksum = 0;
 };
 
+// Where an unbroken log ends.
+struct Head {
+  Point point;
+  int64_t time_ms = 0;
+  std::optional<Position> next_base;  // That it falls short of.
+};
+
 // It includes both ends.
 struct Range {
   int64_t earliest_ms = 0;
@@ -59,6 +70,8 @@ class Contents {
   // The unbroken log after `point`, up to the first slice that reaches `until_ms`. A slice may
   // begin with entries that come before its turn.
   std::vector<const Slice*> LogAfter(Point point, int64_t until_ms = INT64_MAX) const;
+  // Oldest first. The last follows the newest base.
+  std::vector<Head> Heads() const;
   // In order, with a gap between any two.
   std::vector<Range> Ranges() const;
   // The times between those, and after them as far as any slice goes.
@@ -72,11 +85,13 @@ class Contents {
     int64_t before_ms = 0;  // An earlier base has expired, even if its manifest is damaged.
   };
   // What no restore needs to a time within `keep_ms` of the latest. No machine's clock counts, so
-  // an archive that has stopped growing also stops expiring.
+  // an archive that has stopped growing also stops expiring. Nor does a step count for more than
+  // kLongestStepMs.
   Expired ExpiredAfter(int64_t keep_ms) const;
 
  private:
   const Slice* Next(Point point) const;
+  int64_t GoBack(int64_t from_ms, int64_t by_ms) const;
 
   std::vector<Base> bases_;
   std::vector<Slice> slices_;              // By their last points.

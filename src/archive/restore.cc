@@ -5,6 +5,7 @@
 #include <future>
 
 #include "archive/instant.h"
+#include "archive/setback.h"
 #include "base/logging.h"
 #include "base/pool.h"
 #include "effect/entry.h"
@@ -52,13 +53,15 @@ void CopyBase(const Folder& folder, const Base& base, const fs::path& store,
   });
 }
 
-// Applies the entries that were stamped before a time.
+// Applies the entries that were stamped before a time, or those up to `last` if that is given.
 class Replay {
  public:
-  Replay(replica::StateMachine& machine, const Base& base, int64_t time_ms)
+  Replay(replica::StateMachine& machine, const Base& base, int64_t time_ms,
+         std::optional<Position> last)
       : machine_(machine),
         history_(machine.AppliedHistory()),
         time_ms_(time_ms),
+        last_(last),
         exact_ms_(base.time_ms) {}
 
   void Apply(std::span<const raft::Entry> entries) {
@@ -92,7 +95,7 @@ class Replay {
   bool Takes(const raft::Entry& entry) {
     if (entry.kind != raft::EntryKind::kData) return true;
     const Stamp stamp = effect::StampOf(entry.payload.bytes()).value_or(Stamp());
-    ended_ = stamp.wall_ms >= time_ms_;
+    ended_ = last_ ? entry.position > *last_ : stamp.wall_ms >= time_ms_;
     if (ended_) return false;
     late_ = effect::HasLateStamp(entry.payload.bytes());
     if (!late_) exact_ms_ = stamp.wall_ms;
@@ -103,6 +106,7 @@ class Replay {
   replica::StateMachine& machine_;
   History history_;
   const int64_t time_ms_;
+  const std::optional<Position> last_;
   int64_t exact_ms_;  // The last stamp taken that was not late.
   bool ended_ = false;
   bool late_ = false;  // The last write taken may have begun after the time.
@@ -127,12 +131,13 @@ void ReplayLog(const Folder& folder, const Log& log, Replay& replay, const Progr
 }
 
 void RestoreFrom(const Folder& folder, const Base& base, const Log& log, int64_t time_ms,
-                 const fs::path& directory, const Progress& progress) {
+                 std::optional<Position> last, const fs::path& directory,
+                 const Progress& progress) {
   member::Restore(directory,
                   {.copy = [&](const fs::path& store) { CopyBase(folder, base, store, progress); },
                    .replay =
                        [&](replica::StateMachine& machine) {
-                         Replay replay(machine, base, time_ms);
+                         Replay replay(machine, base, time_ms, last);
                          ReplayLog(folder, log, replay, progress);
                          return replay.Finish(*log.back());
                        }});
@@ -157,12 +162,14 @@ void Restore(const Folder& folder, int64_t time_ms, const fs::path& directory,
     Fail(Code::kInvalidOptions, "{} is out of range: the archive restores {}",
          FormatInstant(time_ms), Describe(contents.Ranges()));
   }
+  const std::optional<Position> last = LastBeforeSetbackTime(folder, contents, *bases[0], time_ms);
   for (auto base = bases.begin();; ++base) {
-    const Log log = contents.LogAfter((*base)->point, time_ms);
+    Log log = contents.LogAfter((*base)->point, last ? INT64_MAX : time_ms);
+    std::erase_if(log, [&](const Slice* slice) { return last && slice->before.position > *last; });
     // An older base would need these too, and copying one can take hours.
     ReadAll(log, "check", progress, [&](const Slice& slice) { folder.CheckSlice(slice); });
     try {
-      return RestoreFrom(folder, **base, log, time_ms, directory, progress);
+      return RestoreFrom(folder, **base, log, time_ms, last, directory, progress);
     } catch (const Error& error) {
       if (error.code() != Code::kDataCorruptionDetected || base + 1 == bases.end()) throw;
       LogWarning("{}, so an older base is used", error.what());

@@ -69,7 +69,6 @@ Batch Source::Read(const std::string& member, Point point) {
   if (Checksum(bytes) != static_cast<uint64_t>(ToInteger(Field(reply, "checksum")))) {
     Fail(Code::kDataCorruptionDetected, "the log arrived damaged from {}", member);
   }
-  batch.bytes = bytes.size();
   batch.entries = log::DecodeEntries(raft::Payload(std::move(bytes)));
   if (batch.entries.empty()) return batch;
   batch.more = ToBool(Field(reply, "more"));

@@ -29,8 +29,7 @@ struct Batch {
   std::vector<raft::Entry> entries;
   Point last;
   int64_t time_ms = 0;  // Of its last stamp that is not late, or 0.
-  size_t bytes = 0;
-  bool more = false;  // The member has further entries already.
+  bool more = false;    // The member has further entries already.
   std::string set_id;
 };
 

@@ -210,6 +210,12 @@ uint8_t VersionOf(const Entry& entry) {
                                                                               : 1;
 }
 
+constexpr size_t kWallOffset = 1;
+
+bool IsChange(std::string_view payload) {
+  return static_cast<Body>(payload[kWallOffset + sizeof(int64_t)]) == Body::kChange;
+}
+
 }  // namespace
 
 std::string Encode(const Entry& entry) {
@@ -248,6 +254,16 @@ void AddStamp(std::string& payload, Stamp stamp, bool late) {
 std::optional<Stamp> StampOf(std::string_view payload) {
   if (payload.size() <= sizeof(Stamp) || (payload[0] & kStamped) == 0) return std::nullopt;
   return Load<Stamp>(&payload[payload.size() - sizeof(Stamp)]);
+}
+
+void NoteSetback(std::string& payload, int64_t clock_ms) {
+  if (!IsChange(payload)) StoreAt(&payload[kWallOffset], clock_ms);
+}
+
+std::optional<int64_t> SetbackOf(std::string_view payload) {
+  if (!StampOf(payload) || IsChange(payload)) return std::nullopt;
+  const auto clock_ms = Load<int64_t>(&payload[kWallOffset]);
+  return clock_ms != 0 ? std::optional(clock_ms) : std::nullopt;
 }
 
 Entry Decode(std::string_view payload, Superseded superseded) {

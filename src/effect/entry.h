@@ -117,7 +117,7 @@ struct Notice {
 };
 
 struct Entry {
-  // The time that a catalog change records in the catalog. Other entries need none.
+  // The time that a catalog change records in the catalog. For other entries, see NoteSetback.
   int64_t wall_ms = 0;
   std::variant<Writes, catalog::Change, Pin, Piece, Transaction, Tick> body;
   std::vector<Notice> outcome;  // Of a catalog change, from set version 7 on.
@@ -130,6 +130,11 @@ std::string Encode(const Entry& entry);
 void AddStamp(std::string& payload, Stamp stamp, bool late = false);
 bool HasLateStamp(std::string_view payload);
 std::optional<Stamp> StampOf(std::string_view payload);
+
+// After the set's clock has gone back, stamps stand still. Each entry then also has the time that
+// the clock showed, but for a catalog change, which follows a tick.
+void NoteSetback(std::string& payload, int64_t clock_ms);
+std::optional<int64_t> SetbackOf(std::string_view payload);
 
 enum class Superseded { kSkipped, kKept };
 

@@ -9,6 +9,13 @@ namespace {
 constexpr size_t kUsuallyForgotten = 4;
 constexpr int64_t kIdleMs = 900;
 
+// The set's time, if that has gone back behind `stamp`.
+std::optional<int64_t> Setback(const replica::MajorityClock& clock, Stamp stamp,
+                               replica::LocalTime now = replica::LocalTime::Now()) {
+  const int64_t now_ms = clock.NowMillis(now);
+  return clock.known() && now_ms < stamp.wall_ms ? std::optional(now_ms) : std::nullopt;
+}
+
 }  // namespace
 
 // The log's own measure misses patches, which are short there but whole documents here.
@@ -135,6 +142,8 @@ Position Sequencer::LogChange(Term term, effect::Entry entry,
   const std::lock_guard lock(mutex_);
   Enter(term);
   if (!stamps_) entry.outcome.clear();
+  if (stamps_ && Setback(replica_.clock(), stamp_))
+    Propose(effect::Encode({.body = effect::Tick{}}));
   return Redefine(Propose(effect::Encode(entry)), redefined);
 }
 
@@ -151,7 +160,10 @@ Position Sequencer::Redefine(Position position, std::span<const std::string> red
 void Sequencer::Tick(Term term) {
   const std::lock_guard lock(mutex_);
   Enter(term);
-  if (tail_ <= replica_.applied() && replica_.clock().ReachedMillis() >= stamp_.wall_ms + kIdleMs) {
+  const std::optional<int64_t> setback = Setback(replica_.clock(), stamp_);
+  const int64_t idle_ms = setback ? std::abs(*setback - setback_ms_.value_or(stamp_.wall_ms))
+                                  : replica_.clock().ReachedMillis() - stamp_.wall_ms;
+  if (tail_ <= replica_.applied() && idle_ms >= kIdleMs) {
     Propose(effect::Encode({.body = effect::Tick{}}));
   }
 }
@@ -170,6 +182,7 @@ void Sequencer::Enter(Term term) {
   term_ = term;
   tail_ = 0;
   stamp_ = replica_.LastStamp();
+  setback_ms_.reset();
   redefined_through_ = store_.Current()->position();
   // After a forced change, the store may be at an earlier position than it was.
   floor_ = crowded_at_ = oldest_open_ = newest_open_ = 0;
@@ -206,6 +219,8 @@ Position Sequencer::Propose(std::string payload) {
     if (clock.known()) {
       stamp_ = stamp_.Next(tail_ != 0 ? tail_ : replica_.applied(), clock.ReachedMillis(now));
     }
+    setback_ms_ = Setback(clock, stamp_, now);
+    if (setback_ms_) effect::NoteSetback(payload, *setback_ms_);
     effect::AddStamp(payload, stamp_, clock.MayBeLate(stamp_.wall_ms, now));
   }
   const auto position = replica_.Propose(term_, std::move(payload));

@@ -155,11 +155,12 @@ class Sequencer {
 
   // A usual write takes this once, to submit.
   Spinning<std::mutex> mutex_;
-  Position tail_ = 0;               // Of the last entry logged here.
-  Stamp stamp_;                     // Of the last entry in the log.
-  bool stamps_ = false;             // Whether the set has version 7, as of the last Enter.
-  Position floor_ = 0;              // The overlay holds every entry after this.
-  Position redefined_through_ = 0;  // No user has changed after this.
+  Position tail_ = 0;                  // Of the last entry logged here.
+  std::optional<int64_t> setback_ms_;  // Of the last entry of this term.
+  Stamp stamp_;                        // Of the last entry in the log.
+  bool stamps_ = false;                // Whether the set has version 7, as of the last Enter.
+  Position floor_ = 0;                 // The overlay holds every entry after this.
+  Position redefined_through_ = 0;     // No user has changed after this.
   Overlay overlay_;
   std::vector<Feed*> feeds_;
   TimestampLease timestamps_;

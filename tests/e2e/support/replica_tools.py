@@ -89,6 +89,24 @@ def preload(member, name):
     }
 
 
+def shift_clock(member, seconds):
+    """The first call takes effect at the member's next start, and later ones at once."""
+    link = member.set.root / f"member{member.index}-clock"
+    link.with_suffix(".new").symlink_to(str(seconds))
+    link.with_suffix(".new").replace(link)
+    preload(member, "fast_clock")
+    member.env["CLOCK_SHIFT"] = str(link)
+
+
+def unfinished_output(database, term):
+    """What a $out has made while its pipeline gives nothing, which no real one does at will."""
+    draft = database.create_collection("draft")
+    [listed] = database.list_collections(filter={"name": "draft"})
+    name = f"tmp.underway_out.{term}.{listed['info']['uuid'][8:].hex()}"
+    draft.rename(name)
+    return database[name]
+
+
 class FaultyDisk:
     """Fails a member's disk on demand, from its next start on."""
 

@@ -73,6 +73,14 @@ TEST(ContentsTest, PruningKeepsEveryTimeWithinTheLimitAndTheNewestBase) {
   EXPECT_THAT(Ends(contents.ExpiredAfter(0).slices), ElementsAre(3, 6));
 }
 
+TEST(ContentsTest, AJumpOfTheClockExpiresNothing) {
+  Slice jumped = SliceOf(6, 9);
+  jumped.time_ms = 1'000'000'000;
+  const Contents contents({BaseAt(1), BaseAt(4)}, {SliceOf(1, 3), SliceOf(3, 6), jumped});
+  EXPECT_THAT(contents.ExpiredAfter(60'000).bases, IsEmpty());
+  EXPECT_THAT(contents.ExpiredAfter(60'000).slices, IsEmpty());
+}
+
 TEST(InstantTest, ATimeNeedsAZoneAndRoundsUp) {
   EXPECT_EQ(FormatInstant(ParseInstant("2027-01-08T14:05:00.2491+01:00")),
             "2027-01-08T13:05:00.250Z");

@@ -1,0 +1,19 @@
+// Finds a time in a log whose set's clock has gone back.
+//
+// Stamps then stand still, so the first stamp past a time need not be where that time was. The
+// archiver keeps each setback in slices of its own, which have the time of the slice before them.
+// So only such slices need be read to rule a setback out.
+#pragma once
+
+#include <optional>
+
+#include "archive/folder.h"
+
+namespace underway::archive {
+
+// The last entry before `time_ms`, or nothing if the stamps tell that. Throws if the clock has
+// shown the time twice, or has gone back and not yet come to it.
+std::optional<Position> LastBeforeSetbackTime(const Folder& folder, const Contents& contents,
+                                              const Base& base, int64_t time_ms);
+
+}  // namespace underway::archive
