@@ -1,11 +1,13 @@
 // `underway serve`: one member, in the foreground, until SIGINT or SIGTERM. SIGHUP reloads its
 // certificates.
+#include <absl/cleanup/cleanup.h>
 #include <sys/stat.h>
 
 #include <CLI/CLI.hpp>
 
 #include "base/logging.h"
 #include "base/pages.h"
+#include "base/set_time.h"
 #include "cli/commands.h"
 #include "cli/page_warmer.h"
 #include "cli/sentinel.h"
@@ -119,7 +121,11 @@ void Serve(ServeOptions options) {
     const auto [host, port] = tls::SplitAddress(options.member.self);
     shared.tls = tls::Config::ForServer(options.member.tls, host);
   }
+  std::function<int64_t()> set_clock;
+  const absl::Cleanup own_clock = [] { UseSetClock(nullptr); };
   member::Member member(options.member);
+  set_clock = [&clock = member.replica().clock()] { return clock.NowMillis(); };
+  UseSetClock(&set_clock);
   // Near a tight budget, jobs would give back the pages that it takes.
   const bool roomy = options.member.job_memory_bytes >= 2 * job::MemoryPool::kTightBytes;
   const auto warmer = roomy ? WarmPages(member.store().scheduler()) : nullptr;

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "catalog/unfinished_output.h"
 #include "command/users.h"
 #include "job/engine.h"
 #include "member/member.h"
@@ -11,12 +12,20 @@
 namespace underway::command {
 namespace {
 
+constexpr std::chrono::milliseconds kPoll{20};
+
 void Check(const write::Outcome& outcome) {
   if (outcome.overloaded) throw OverloadError("too many writes or transactions are under way");
   if (outcome.error) throw Error(*outcome.error);
   if (outcome.cut_by) throw Error(*outcome.cut_by);
   if (!outcome.results.empty() && outcome.results.back().error)
     throw Error(*outcome.results.back().error);
+}
+
+void CheckAllowed(const catalog::Catalog& catalog, const catalog::Change& change,
+                  const write::Caller* caller) {
+  if (caller != nullptr) caller->authorize(catalog);
+  write::CheckBlocks(catalog, change, /*pass=*/"");
 }
 
 bson::Document PipelineThatGives(bson::View document) {
@@ -46,7 +55,7 @@ T OutputWriter::Await(const Start& start, std::shared_ptr<const void> borrowed) 
   start([promise, writing = writing_, borrowed = std::move(borrowed)](T result) {
     promise->set_value(std::move(result));
   });
-  while (outcome.wait_for(std::chrono::milliseconds(20)) != std::future_status::ready) {
+  while (outcome.wait_for(kPoll) != std::future_status::ready) {
     if (op_.killed()) writing_->Kill();
     op_.Check();
   }
@@ -56,14 +65,38 @@ T OutputWriter::Await(const Start& start, std::shared_ptr<const void> borrowed) 
 catalog::Applied OutputWriter::Change(const catalog::Change& change,
                                       const write::Precondition& precondition) {
   const auto check = [change, precondition, caller = caller_](const catalog::Catalog& catalog) {
-    if (caller) caller->authorize(catalog);
-    write::CheckBlocks(catalog, change, /*pass=*/"");
+    CheckAllowed(catalog, change, caller.get());
     if (precondition) precondition(catalog);
   };
   auto outcome = Await<write::ChangeOutcome>(
       [&](const auto& done) { member_.writer().Change(change, done, check); });
   if (outcome.error) throw Error(*outcome.error);
   return std::move(outcome.applied);
+}
+
+std::string OutputWriter::CreateUnfinished(const catalog::CreateCollection& like) {
+  op_.Check();
+  const auto ns = std::make_shared<std::string>();
+  const auto choose = [like, ns, term = term_, caller = caller_](const catalog::Catalog& catalog) {
+    catalog::CreateCollection create = like;
+    create.ns = fmt::format("{}.{}", DatabaseOf(like.ns),
+                            catalog::UnfinishedOutput{term, catalog.next_id}.Name());
+    CheckAllowed(catalog, create, caller.get());
+    if (catalog.Find(create.ns) != nullptr)
+      Fail(Code::kNamespaceExists, "$out needs the name {}", create.ns);
+    *ns = create.ns;
+    return create;
+  };
+  // A kill does not end this wait, since only the outcome tells which collection to drop.
+  const auto outcome = std::make_shared<std::promise<std::optional<Error>>>();
+  std::future<std::optional<Error>> failure = outcome->get_future();
+  member_.writer().ChooseChange(choose,
+                                [outcome](const auto& made) { outcome->set_value(made.error); });
+  while (failure.wait_for(kPoll) != std::future_status::ready) {
+    if (member_.replica().WritableTerm() != term_) throw NotPrimaryError();
+  }
+  if (const std::optional<Error> error = failure.get()) throw Error(*error);
+  return *ns;
 }
 
 void OutputWriter::AwaitIndexes(const std::string& ns, const catalog::Applied& build) {

@@ -25,6 +25,8 @@ class OutputWriter {
 
   catalog::Applied Change(const catalog::Change& change,
                           const write::Precondition& precondition = nullptr);
+  // Makes the collection that a $out fills, in the database of `like.ns`, and returns its name.
+  std::string CreateUnfinished(const catalog::CreateCollection& like);
   void AwaitIndexes(const std::string& ns, const catalog::Applied& build);
   void Write(Mode mode, const std::string& ns, std::vector<bson::Document> documents);
 

@@ -21,7 +21,6 @@
 namespace underway::command {
 namespace {
 
-using catalog::kUnfinishedPrefix;
 using Mode = OutputWriter::Mode;
 using Documents = std::vector<bson::Document>;
 
@@ -86,14 +85,13 @@ void Out(const Task& task, const aggregate::Options& options, OutputWriter& writ
   before.RefuseView(task.into);
   const catalog::Collection* old = before.Find(task.into);
   const bson::Document inherited = Inheritance(old);
-  const std::string ns = fmt::format("{}.{}{}.{}", DatabaseOf(task.into), kUnfinishedPrefix,
-                                     writer.term().number(), Hex(RandomBytes(8)));
+  const std::string ns = writer.CreateUnfinished(
+      old != nullptr ? catalog::CreateCollection{task.into, old->format, old->keeps_images,
+                                                 old->validation, old->collator}
+                     : catalog::CreateCollection{task.into});
   absl::Cleanup drop = [&] {
     writer.member().writer().Change(catalog::DropCollection{ns}, [](const auto&) {});
   };
-  writer.Change(old != nullptr ? catalog::CreateCollection{ns, old->format, old->keeps_images,
-                                                           old->validation, old->collator}
-                               : catalog::CreateCollection{ns});
   const auto id_in = [ns](const catalog::Catalog& catalog) {
     if (const catalog::Collection* collection = catalog.Find(ns)) return collection->id;
     Fail(Code::kQueryPlanKilled, "the unfinished result of $out was dropped");
@@ -177,10 +175,8 @@ void Merge(const Task& task, const aggregate::Options& options, OutputWriter& wr
 
 std::optional<Error> Perform(const Task& task, OutputWriter& writer) try {
   const Operation::Scope scope(writer.op());
-  const aggregate::Options options{
-      expr::Variables::FromLet(task.let, writer.member().replica().clock().NowMillis(),
-                               task.collator),
-      task.hint, task.sort_options};
+  const aggregate::Options options{expr::Variables::FromLet(task.let, SetMillis(), task.collator),
+                                   task.hint, task.sort_options};
   task.last_stage().name == "$out" ? Out(task, options, writer) : Merge(task, options, writer);
   return std::nullopt;
 } catch (const Error& error) {
@@ -295,11 +291,10 @@ void Outputs::Run(Call& call) {
 void Outputs::Sweep() {
   const Term term = member_.replica().WritableTerm();
   if (term == 0 || std::exchange(swept_, term) == term) return;
-  const std::string own = fmt::format("{}{}.", kUnfinishedPrefix, term.number());
   const auto snapshot = member_.store().Current();
   for (const auto& [ns, collection] : snapshot->catalog().collections) {
-    if (!CollectionOf(ns).starts_with(kUnfinishedPrefix) || CollectionOf(ns).starts_with(own))
-      continue;
+    const auto output = catalog::UnfinishedOutput::Parse(CollectionOf(ns));
+    if (!output || output->id != collection->id || output->term == term) continue;
     // A mirror's copy of another set's unfinished result is the mirror's to rename or drop.
     const auto is_mirrored = [&name = ns](const auto& item) {
       const catalog::WriteBlock& block = item.second;

@@ -116,8 +116,6 @@ Results TakeResults(Call& call, write::Outcome&& outcome) {
 }
 
 // A date from a slow clock would make a TTL index delete a new document.
-int64_t NowMillis(const Call& call) { return call.member().writer().NowMillis(); }
-
 // Runs `describe(call, results, committed)`, which may wait only if they have committed.
 template <class Describe>
 void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Describe describe,
@@ -138,7 +136,7 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
                        .statements = std::move(statements),
                        .ordered = call.arguments().Flag("ordered", true),
                        .let = call.arguments().Document("let"),
-                       .now_millis = now_millis ? *now_millis : NowMillis(call),
+                       .now_millis = now_millis ? *now_millis : SetMillis(),
                        .client = call.client_id(),
                        .caller = CallerOf(call),
                        .may_refuse = call.acknowledged()};
@@ -386,7 +384,7 @@ void FindAndModify(Call& call) {
       (arguments.Flag("new") || arguments.Flag("upsert") || arguments.Has("arrayFilters"))) {
     Fail(Code::kFailedToParse, "remove: true cannot go with new, upsert or arrayFilters");
   }
-  const int64_t now_millis = NowMillis(call);
+  const int64_t now_millis = SetMillis();
   const write::Statement statement{
       .filter = arguments.Document("query"),
       .update = remove ? bson::Value() : ToUpdate(arguments["update"]),

@@ -10,6 +10,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/set_time.h"
 #include "base/types.h"
 #include "bson/value.h"
 #include "collation/fwd.h"
@@ -22,7 +23,7 @@ class Variables {
   Variables() = default;
 
   // Evaluates a command's `let`, which may be empty.
-  static Variables FromLet(bson::View let, int64_t now_millis = WallMillis(),
+  static Variables FromLet(bson::View let, int64_t now_millis = SetMillis(),
                            const collation::Collator* collator = nullptr);
 
   // These variables, shadowed by `values`. A value may be missing.
@@ -46,7 +47,7 @@ class Variables {
   explicit Variables(int64_t now_millis) : now_millis_(now_millis) {}
 
   std::shared_ptr<const Frame> frame_;
-  int64_t now_millis_ = WallMillis();
+  int64_t now_millis_ = SetMillis();
   const collation::Collator* collator_ = nullptr;
 };
 

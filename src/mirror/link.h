@@ -34,7 +34,7 @@ struct Set {
 
   // Whether Underway fills a collection of this name for a $out. No write block stops its drop.
   bool IsUnfinishedOutput(std::string_view collection) const {
-    return is_underway && collection.starts_with(catalog::kUnfinishedPrefix);
+    return is_underway && catalog::UnfinishedOutput::Parse(collection);
   }
 
   std::shared_ptr<const client::Topology> topology;

@@ -2,6 +2,7 @@
 #include "update/modifier.h"
 
 #include "base/error.h"
+#include "base/set_time.h"
 #include "base/types.h"
 #include "bson/compare.h"
 #include "collation/collator.h"
@@ -59,7 +60,7 @@ Modifier ParseExtreme(const Element& field, const Variables& variables) {
   return {.apply = apply, .operand = field.value};
 }
 
-Value CurrentDate(const Site& site) { return site.arena.Date(CurrentMillis()); }
+Value CurrentDate(const Site& site) { return site.arena.Date(SetMillis()); }
 
 Value CurrentTimestamp(const Site& site) {
   std::string bytes;

@@ -1,4 +1,4 @@
-// The dates and timestamps that $currentDate gives. Each timestamp is greater than all before it in
+// The timestamps that $currentDate gives. Each is greater than all before it in
 // this process. Thread-safe.
 #pragma once
 
@@ -7,10 +7,6 @@
 #include "bson/value.h"
 
 namespace underway::update {
-
-// The machine's clock, plus the last correction.
-int64_t CurrentMillis();
-void CorrectClock(int64_t by_ms);
 
 // Seconds in the high half, and a count in the low.
 uint64_t NextTimestamp();

@@ -44,8 +44,9 @@ size_t Chunk::bytes() const {
   return kChunkOverheadBytes + payloads_.capacity() + ends_.size() * kEntryOverheadBytes;
 }
 
-Position Chunk::Seek(Position from, const Interest& interest, const store::Store& store) const {
-  const Hashes& hashes = HashesOf(interest.topic, store);
+Position Chunk::Seek(Position from, const Interest& interest, const store::Store& store,
+                     Position asked_at) const {
+  const Hashes& hashes = HashesOf(interest.topic, store, asked_at);
   Position found = end();
   for (const uint64_t hash : interest.hashes) {
     const auto next = std::ranges::lower_bound(hashes, std::pair(hash, from));
@@ -54,14 +55,15 @@ Position Chunk::Seek(Position from, const Interest& interest, const store::Store
   return found;
 }
 
-const Chunk::Hashes& Chunk::HashesOf(const Topic& topic, const store::Store& store) const {
+const Chunk::Hashes& Chunk::HashesOf(const Topic& topic, const store::Store& store,
+                                     Position asked_at) const {
   std::unique_lock lock(mutex_);
-  for (const auto& [known, hashes] : topics_) {
-    if (known == topic) return hashes;
-  }
-  if (topics_.size() >= kMostTopics && !topic.path.empty()) {
+  const auto known = std::ranges::find(topics_, topic, &Hashed::topic);
+  if (known != topics_.end() && known->as_of >= asked_at) return known->hashes;
+  // Outdated hashes are not replaced, since other threads may be reading them.
+  if (known != topics_.end() || (topics_.size() >= kMostTopics && !topic.path.empty())) {
     lock.unlock();
-    return HashesOf({topic.by_database, topic.by_collection}, store);
+    return HashesOf({topic.by_database, topic.by_collection}, store, asked_at);
   }
   const std::shared_ptr<const store::Snapshot> current = topic.looks_up ? store.Current() : nullptr;
   Hashes hashes;
@@ -74,7 +76,8 @@ const Chunk::Hashes& Chunk::HashesOf(const Topic& topic, const store::Store& sto
     });
   }
   SortDistinct(hashes);
-  return topics_.emplace_back(topic, std::move(hashes)).second;
+  const Position as_of = current ? current->position() : kMaxPosition;
+  return topics_.emplace_back(Hashed{topic, as_of, std::move(hashes)}).hashes;
 }
 
 std::optional<bson::View> LookUp(const event::Event& event, const store::Snapshot& snapshot,

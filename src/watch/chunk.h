@@ -31,19 +31,26 @@ class Chunk {
   size_t bytes() const;
 
   // The first entry from `from` on that may be of interest, or end(). A topic that looks documents
-  // up may read the disk.
-  Position Seek(Position from, const Interest& interest, const store::Store& store) const;
+  // up may read the disk, and goes by documents that are no older than `asked_at`.
+  Position Seek(Position from, const Interest& interest, const store::Store& store,
+                Position asked_at) const;
 
  private:
   using Hashes = std::vector<std::pair<uint64_t, Position>>;  // Of the events, sorted.
 
-  const Hashes& HashesOf(const Topic& topic, const store::Store& store) const;
+  struct Hashed {
+    Topic topic;
+    Position as_of;  // Of the documents that were looked up.
+    Hashes hashes;
+  };
+
+  const Hashes& HashesOf(const Topic& topic, const store::Store& store, Position asked_at) const;
 
   const Position first_;
   std::string payloads_;
   std::vector<size_t> ends_;
   mutable std::mutex mutex_;
-  mutable std::deque<std::pair<Topic, Hashes>> topics_;
+  mutable std::deque<Hashed> topics_;
 };
 
 // The document that now has the event's _id, in the collection that now has its name.

@@ -17,40 +17,64 @@ enum class Found {
   kLater,
 };
 
+// A leader logs the founding configuration again, but only once it has raised the set version.
+bool BeginsTime(const raft::Config& config) {
+  return config.forced || (config.version == 1 && config.set_version == raft::kOldestSetVersion);
+}
+
 // An entry of consensus has no time, and counts with the next that has.
-Found Probe(Position position, uint64_t time, replica::Replica& replica) try {
-  bool founds = false;
-  for (const raft::Entry& entry : replica.ReadHistory(position, kProbeBytes)) {
-    if (entry.kind == raft::EntryKind::kConfig) {
-      const raft::Config config = raft::DecodeConfig(entry.payload.bytes());
-      founds |= (config.version == 1 || config.forced) && config.time_base <= time;
+Found Probe(Position position, uint64_t time, Position applied, replica::Replica& replica) {
+  Found if_later = Found::kLater;
+  while (position <= applied) {
+    const std::vector<raft::Entry> entries = replica.ReadHistory(position, kProbeBytes);
+    if (entries.empty()) break;
+    for (const raft::Entry& entry : entries) {
+      if (entry.kind == raft::EntryKind::kConfig) {
+        const raft::Config config = raft::DecodeConfig(entry.payload.bytes());
+        if (BeginsTime(config) && config.time_base <= time) if_later = Found::kFirst;
+      }
+      if (entry.kind != raft::EntryKind::kData) continue;
+      const std::optional<Stamp> stamp = effect::StampOf(entry.payload.bytes());
+      if (!stamp) return Found::kGone;
+      if (stamp->ClusterTime(entry.position) > time) return if_later;
+      return stamp->ClusterTime(entry.position) < time ? Found::kEarlier : Found::kFirst;
     }
-    if (entry.kind != raft::EntryKind::kData) continue;
-    const std::optional<Stamp> stamp = effect::StampOf(entry.payload.bytes());
-    if (!stamp) return Found::kGone;
-    if (stamp->ClusterTime(entry.position) > time) break;
-    return stamp->ClusterTime(entry.position) < time ? Found::kEarlier : Found::kFirst;
+    position = entries.back().position + 1;
   }
-  return founds ? Found::kFirst : Found::kLater;
-} catch (const Error& error) {
-  if (error.code() != Code::kChangeStreamHistoryLost) throw;
-  return Found::kGone;
+  return if_later;
+}
+
+// A position up to which all entries are known to be earlier. It is exact for a recent time.
+Position KnownEarlier(uint64_t time, Position applied, const replica::Replica& replica) {
+  const Position last = std::min(applied, replica.PositionAt(time - std::min<uint64_t>(time, 1)));
+  const uint64_t its_time = replica.ClusterTime(last);
+  // Without a stamp, an entry's cluster time says nothing of when it was written.
+  const bool stamped = its_time - last.number() > replica.ClusterTime(0);
+  return stamped || its_time + 1 == time ? last : Position(0);
 }
 
 }  // namespace
 
 Position LastBefore(uint64_t time, Position applied, replica::Replica& replica) {
-  // This is exact for a recent time, and otherwise too early.
-  Position low = std::min(applied, replica.PositionAt(time - std::min<uint64_t>(time, 1)));
+  const Error lost(Code::kChangeStreamHistoryLost, "the log no longer reaches back to that time");
+  Position low = KnownEarlier(time, applied, replica);
   Position high = applied + 1;
-  bool gone = false;
+  std::optional<Error> unproved;  // Why the entry at `low` may not be earlier.
   for (Position middle = low + 1; low + 1 < high; middle = low + (high - low) / 2) {
-    const Found found = Probe(middle, time, replica);
-    if (found == Found::kFirst) return middle - 1;
-    (found == Found::kLater ? high : low) = middle;
-    if (found != Found::kLater) gone = found == Found::kGone;
+    try {
+      const Found found = Probe(middle, time, applied, replica);
+      if (found == Found::kFirst) return middle - 1;
+      (found == Found::kLater ? high : low) = middle;
+      if (found == Found::kEarlier) unproved.reset();
+      if (found == Found::kGone) unproved = lost;
+    } catch (const Error& error) {
+      const bool in_doubt = error.code() == Code::kHostUnreachable;
+      if (!in_doubt && error.code() != lost.code()) throw;
+      low = middle;
+      unproved = in_doubt ? error : lost;
+    }
   }
-  if (gone) Fail(Code::kChangeStreamHistoryLost, "the log no longer reaches back to that time");
+  if (unproved) throw Error(*unproved);
   return low;
 }
 

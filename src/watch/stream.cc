@@ -41,7 +41,7 @@ Stream::Stream(member::Member& member, std::shared_ptr<ChunkCache> cache, Spec s
 Stream::~Stream() { cache_->RemoveStream(); }
 
 void Stream::Start() {
-  variables_ = expr::Variables::FromLet(spec_.let, WallMillis(), spec_.collator);
+  variables_ = expr::Variables::FromLet(spec_.let, SetMillis(), spec_.collator);
   stages_.emplace(spec_.pipeline, variables_);
   interest_ = Interest::Of(spec_.scope, spec_.form, stages_->first_filters());
   const store::Snapshot& now = SnapshotWith(0);
@@ -129,7 +129,9 @@ bool Stream::Step() {
 
 // Returns whether it has come to an entry of interest, rather than to the chunk's end.
 bool Stream::SkipWithin(const Chunk& chunk) {
-  const Position from = std::exchange(next_, chunk.Seek(next_, interest_, member_.store()));
+  if (!asked_at_) asked_at_ = member_.store().Current()->position();
+  const Position from =
+      std::exchange(next_, chunk.Seek(next_, interest_, member_.store(), *asked_at_));
   for (Position last = next_ - 1; last >= from; last = last - 1) {
     const std::optional<Stamp> stamp = effect::StampOf(chunk.Payload(last));
     if (!stamp) continue;
@@ -224,6 +226,7 @@ const store::Snapshot& Stream::SnapshotWith(Position position) {
 }
 
 size_t Stream::Park() {
+  asked_at_.reset();
   if (decoder_ && ready_.empty() && decoder_->wanted() == 0 && !decoder_->has_pieces() &&
       chunk_->Payload(next_).size() < kLeastHeldEntryBytes) {
     decoder_.reset();

@@ -79,6 +79,7 @@ class Stream {
   std::shared_ptr<const Chunk> chunk_;  // That it last read.
   std::optional<event::Decoder> decoder_;
   std::deque<std::pair<Token, bson::Document>> ready_;  // Made, and not yet in a batch.
+  std::optional<Position> asked_at_;  // What was applied when work on this request began.
   bool invalidated_ = false;
   std::optional<Error> error_;
   std::shared_ptr<const store::Snapshot> snapshot_;  // Only within Fill.

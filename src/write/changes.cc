@@ -23,12 +23,20 @@ std::vector<std::string> Redefined(const catalog::Catalog& before, const catalog
 
 }  // namespace
 
-void ChangeQueue::Add(std::optional<catalog::Change> change,
-                      std::function<void(ChangeOutcome)> done, Precondition precondition) {
+void ChangeQueue::Add(catalog::Change change, std::function<void(ChangeOutcome)> done,
+                      Precondition precondition) {
+  auto choose = [change = std::move(change),
+                 precondition = std::move(precondition)](const catalog::Catalog& catalog) {
+    if (precondition) precondition(catalog);
+    return change;
+  };
+  AddChosen(std::move(choose), std::move(done));
+}
+
+void ChangeQueue::AddChosen(Writer::Choose choose, std::function<void(ChangeOutcome)> done) {
   {
     const std::lock_guard lock(mutex_);
-    waiting_.push_back({services_.replica.WritableTerm(), std::move(change), std::move(done),
-                        std::move(precondition)});
+    waiting_.push_back({services_.replica.WritableTerm(), std::move(choose), std::move(done)});
     if (std::exchange(busy_, true)) return;
   }
   Next();
@@ -64,12 +72,13 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
   ChangeOutcome outcome{.position = snapshot->position()};
   effect::Entry entry{services_.replica.clock().NowMillis(), effect::Pin{}};
   catalog::Catalog after = snapshot->catalog();
-  if (task.change) {
+  std::optional<catalog::Change> change;
+  if (task.choose) {
     try {
-      if (task.precondition) task.precondition(after);
-      catalog::Admit(after, *task.change);
-      entry.wall_ms = catalog::TimeOf(after, *task.change, entry.wall_ms);
-      const catalog::Applied applied = catalog::Apply(after, *task.change, entry.wall_ms);
+      change = task.choose(after);
+      catalog::Admit(after, *change);
+      entry.wall_ms = catalog::TimeOf(after, *change, entry.wall_ms);
+      const catalog::Applied applied = catalog::Apply(after, *change, entry.wall_ms);
       if (applied.changed && !applied.index_names.empty()) {
         index::CheckBudgets(after, *after.FindJob(applied.jobs.back()));
       }
@@ -78,12 +87,12 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
       outcome.error = refusal;
     }
     if (!outcome.applied.changed) return Reply(task, std::move(outcome), false);
-    entry.body = *task.change;
-    entry.outcome = OutcomeOf(*task.change, snapshot->catalog(), after);
+    entry.body = *change;
+    entry.outcome = OutcomeOf(*change, snapshot->catalog(), after);
   }
   try {
-    outcome.position = services_.sequencer.LogChange(
-        task.term, std::move(entry), Redefined(snapshot->catalog(), after, task.change));
+    outcome.position = services_.sequencer.LogChange(task.term, std::move(entry),
+                                                     Redefined(snapshot->catalog(), after, change));
   } catch (const Wait& wait) {
     return services_.Park(
         task.term, wait, since, [this, task, since] { Run(task, since); }, give_up);

@@ -17,16 +17,16 @@ class ChangeQueue {
  public:
   explicit ChangeQueue(Services& services) : services_(services) {}
 
-  // Without a change, logs effect::Pin.
-  void Add(std::optional<catalog::Change> change, std::function<void(ChangeOutcome)> done,
+  void Add(catalog::Change change, std::function<void(ChangeOutcome)> done,
            Precondition precondition = nullptr);
+  // Without a choice, logs effect::Pin.
+  void AddChosen(Writer::Choose choose, std::function<void(ChangeOutcome)> done);
 
  private:
   struct Task {
     Term term = 0;
-    std::optional<catalog::Change> change;
+    Writer::Choose choose;
     std::function<void(ChangeOutcome)> done;
-    Precondition precondition;
   };
 
   void Run(const Task& task, Clock::time_point since);

@@ -14,17 +14,8 @@ namespace {
 constexpr auto kExpiryInterval = std::chrono::minutes(5);
 constexpr auto kTickInterval = std::chrono::milliseconds(500);
 
-// Returns the set's time.
-int64_t CorrectClock(const replica::Replica& replica) {
-  const auto now = replica::LocalTime::Now();
-  const int64_t millis = replica.clock().NowMillis(now);
-  update::CorrectClock(millis - now.wall_ms);
-  return millis;
-}
-
 void Tick(Services& services) {
   const replica::Replica& replica = services.replica;
-  CorrectClock(replica);  // For a statement that this member resumes, with no request.
   DropStrayPieces(services);
   const Term term = replica.WritableTerm();
   if (term == 0 || !replica.AllMembersRead(kSetVersion7) || replica.RefusalToGrow()) return;
@@ -118,8 +109,6 @@ Running Writer::Write(Request request, Operation& operation, std::function<void(
   return Running(execution);
 }
 
-int64_t Writer::NowMillis() const { return CorrectClock(services_->replica); }
-
 void Writer::AddWaiting(int writes) { services_->waiting += writes; }
 
 void Writer::NoteSmallRequest(Clock::time_point now) { services_->small_requests.Note(now); }
@@ -137,6 +126,10 @@ void Writer::Change(catalog::Change change, std::function<void(ChangeOutcome)> d
   services_->changes.Add(std::move(change), std::move(done), std::move(precondition));
 }
 
+void Writer::ChooseChange(Choose choose, std::function<void(ChangeOutcome)> done) {
+  services_->changes.AddChosen(std::move(choose), std::move(done));
+}
+
 void Writer::LogRecords(Stage stage, Done done) {
   services_->disk.Post([this, stage = std::move(stage), done = std::move(done)] {
     LogStaged(*services_, services_->replica.WritableTerm(), Clock::now(), stage, done);
@@ -144,7 +137,7 @@ void Writer::LogRecords(Stage stage, Done done) {
 }
 
 void Writer::Pin(std::function<void(ChangeOutcome)> done) {
-  services_->changes.Add(std::nullopt, std::move(done));
+  services_->changes.AddChosen(nullptr, std::move(done));
 }
 
 }  // namespace underway::write

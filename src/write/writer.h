@@ -69,8 +69,6 @@ class Writer {
   StatementJobs& statement_jobs();
   const StatementTurns& statement_turns() const;
   Transactions& transactions();
-  // The set's time, for a Request. Call it before each, since $currentDate then follows it too.
-  int64_t NowMillis() const;
   // Counts writes that wait elsewhere before they come here, as part of the backlog.
   void AddWaiting(int writes);
   Pinner& pinner();
@@ -78,6 +76,9 @@ class Writer {
   // Logs one catalog change. Changes run one at a time, in the order asked.
   void Change(catalog::Change change, std::function<void(ChangeOutcome)> done,
               Precondition precondition = nullptr);
+  // For a change that depends on the catalog to which it is applied. `choose` may throw.
+  using Choose = std::function<catalog::Change(const catalog::Catalog&)>;
+  void ChooseChange(Choose choose, std::function<void(ChangeOutcome)> done);
 
   // Logs the session records that `stage` stages. It may be called several times.
   using Stage = std::function<void(Draft&)>;

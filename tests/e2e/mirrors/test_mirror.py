@@ -15,6 +15,7 @@ from locked_set import ROOT, key_flags, make_locked_set, root_uri
 from mirror_tools import BLOCKED, assert_equal, contents, documents, traffic
 from mongodb import MongoSet
 from refusals import refused
+from replica_tools import unfinished_output
 
 WITH_FAIL_POINTS = ["--setParameter", "enableTestCommands=1"]
 LONG_AGO = datetime.datetime(2000, 1, 1)
@@ -702,13 +703,16 @@ def test_the_way_back_from_a_restored_set_keeps_the_old_collections(
 def test_a_new_leader_of_the_target_keeps_the_copy_of_an_unfinished_out(make_set, make_mirror):
     source, target = make_set(1, name="old"), make_set(1, name="new")
     term = source.client.admin.command("replSetGetStatus")["term"]
-    name = (
-        f"tmp.underway_out.{term}.a"  # As a $out names it, which could not be held in its middle.
-    )
-    fill(source.client.shop[name], 10)
+    fill(source.client.shop.draft, 10)
     mirror = make_mirror(source, target, "--db", "shop").start().following()
+    [copy] = target.client.shop.list_collections()
+    # As a $out names it, with the id that would make it pass for one of the target's own.
+    name = f"tmp.underway_out.{term}.{copy['info']['uuid'][8:].hex()}"
+    source.client.shop.draft.rename(name)
+    wait_until(lambda: target.client.shop.list_collection_names() == [name], "the copy's rename")
     [before] = target.client.shop.list_collections()
-    target.client.zoo.create_collection("tmp.underway_out.0.a")  # The last that a leader drops.
+    assert before["info"] == copy["info"]
+    unfinished_output(target.client.zoo, 0)  # The last that a leader drops.
     target.members[0].restart()
     wait_until(lambda: not target.client.zoo.list_collection_names(), "the new leader's clean-up")
     assert list(target.client.shop.list_collections()) == [before]

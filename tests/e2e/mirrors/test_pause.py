@@ -64,7 +64,7 @@ def unfinished_outputs(db):
 def held_output(members):
     """What a $out has made while its pipeline gives nothing, which no real one does at will."""
     term = members.client.admin.command("replSetGetStatus")["term"]
-    output = members.client.shop[f"tmp.underway_out.{term}.a"]
+    output = members.client.shop[f"tmp.underway_out.{term}.{0:016x}"]
     output.insert_one({"firm": 1})
     return output
 

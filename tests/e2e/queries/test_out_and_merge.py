@@ -10,6 +10,7 @@ from harness import wait_until
 from mongodb import MongoSet
 from pymongo.errors import OperationFailure, PyMongoError
 from refusals import refused
+from replica_tools import unfinished_output
 
 ADD = [{"$set": {"n": {"$add": ["$n", "$$new.n"]}}}]
 
@@ -221,3 +222,14 @@ def test_a_pipeline_that_writes_keeps_to_the_share_of_files(make_set, name):
     with pytest.raises(OperationFailure, match="too many files"):
         shop.c.aggregate([{"$setWindowFields": windows}, {name: "t"}])
     assert shop.t.count_documents({}) == 0
+
+
+def test_a_new_leader_drops_no_collection_that_is_merely_named_like_an_output(make_set):
+    members = make_set(1)
+    names = [f"tmp.underway_out.{end}" for end in ("0.0123456789abcdef", "mine")]
+    for name in names:
+        members.client.shop[name].insert_one({})
+    unfinished_output(members.client.zoo, 0)  # The last that a leader drops.
+    members.members[0].restart()
+    wait_until(lambda: not members.client.zoo.list_collection_names(), "the leader's clean-up")
+    assert sorted(members.client.shop.list_collection_names()) == names

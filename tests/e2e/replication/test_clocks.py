@@ -1,24 +1,17 @@
 """Cluster times follow a majority's clocks, and one wrong clock harms nothing."""
 
 import datetime
+import itertools
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
 from job_tools import make_leader
 from raw_wire import Raw
-from replica_tools import preload, reconfigure
+from replica_tools import reconfigure, shift_clock
 
 DAY = 86400
-
-
-def shift_clock(member, seconds):
-    """The first call takes effect at the member's next start, and later ones at once."""
-    link = member.set.root / f"member{member.index}-clock"
-    link.with_suffix(".new").symlink_to(str(seconds))
-    link.with_suffix(".new").replace(link)
-    preload(member, "fast_clock")
-    member.env["CLOCK_SHIFT"] = str(link)
 
 
 def write(client):
@@ -105,3 +98,36 @@ def test_times_rise_through_a_restart_and_a_force_with_the_clock_put_back(make_s
     wait_until(lambda: reconfigure(survivor, [survivor], force=True), "the force")
     times.append(write(survivor.client))
     assert times[0] < times[1] and times[1].time < times[2].time
+
+
+def led_by_a_clock_that_can_step(make_set):
+    members = make_set(3, start=False)
+    odd = members.members[0]
+    shift_clock(odd, 0)
+    make_leader(members.start(), odd)
+    return members.client.shop, odd
+
+
+@pytest.mark.parametrize("shift", [DAY, -DAY])
+def test_a_step_of_the_leaders_clock_during_a_statement_changes_no_date(make_set, shift):
+    shop, odd = led_by_a_clock_that_can_step(make_set)
+    shop.drafts.insert_many({} for _ in range(20_000))
+    dates = {"$currentDate": {"saved": True, "stamp": {"$type": "timestamp"}}}
+    with ThreadPoolExecutor() as pool:
+        renewal = pool.submit(shop.drafts.update_many, {}, dates)
+        for step in itertools.takewhile(lambda _: not renewal.done(), itertools.cycle([shift, 0])):
+            shift_clock(odd, step)
+            time.sleep(0.003)
+    assert renewal.result().modified_count == 20_000
+    for draft in shop.drafts.find():
+        saved = draft["saved"].replace(tzinfo=datetime.UTC).timestamp()
+        assert abs(saved - time.time()) < 3600 > abs(draft["stamp"].time - time.time())
+
+
+def test_validators_and_reads_use_the_sets_time(make_set):
+    shop, odd = led_by_a_clock_that_can_step(make_set)
+    not_future = {"$expr": {"$lte": ["$saved", {"$add": ["$$NOW", 60_000]}]}}
+    drafts = shop.create_collection("drafts", validator=not_future)
+    shift_clock(odd, -DAY)
+    drafts.insert_one({"saved": datetime.datetime.now(datetime.UTC)})
+    assert len(list(drafts.find(not_future))) == drafts.count_documents(not_future) == 1

@@ -1,0 +1,70 @@
+"""A stream gives every change from its start, whatever came before and whoever else watches."""
+
+import time
+
+from bson import Timestamp
+from harness import BINARY, wait_until
+from refusals import refused
+from replica_tools import SHORT_RETENTION, outrun_retention
+from stream_tools import take, take_through
+
+
+def insert(shop, number):
+    request = {"insert": "orders", "documents": [{"_id": number}]}
+    return wait_until(lambda: shop.command(request))["operationTime"]
+
+
+def restart_all(members):
+    for member in members.members:
+        member.binary = BINARY
+        member.stop()
+        members.start()
+
+
+def test_a_time_before_the_upgrade_is_refused_and_a_later_one_is_found(make_set, older):
+    members = make_set(5, start=False)
+    for member in members.members:
+        member.binary = older
+    shop = members.start().client.shop
+    before = [insert(shop, 0), Timestamp(int(time.time()) + 1, 0)]
+    time.sleep(1)
+    insert(shop, 1)
+    restart_all(members)
+    wait_until(lambda: shop.orders.watch().close() is None, "set version 7")
+    after = insert(shop, 2)
+    for restarts in (False, True):
+        if restarts:
+            restart_all(members)
+        orders = members.members[0].client.shop.orders
+        for since in before:
+            with refused(286):
+                take(orders.watch(start_at_operation_time=since), 1)
+        assert orders.watch(start_at_operation_time=after).next()["documentKey"] == {"_id": 2}
+
+
+def test_an_absent_member_does_not_hide_a_time_that_the_log_still_has(make_set):
+    members = make_set(3, flags=SHORT_RETENTION)
+    outrun_retention(members)
+    since = insert(members.client.shop, 0)
+    members.client.shop.orders.insert_one({"_id": 1})
+    wait_until(lambda: members.client.shop.command("ping")["operationTime"].time > since.time)
+    restart_all(members)
+    members.followers()[0].kill()
+    with members.leader().client.shop.orders.watch(start_at_operation_time=since) as stream:
+        assert [event["documentKey"]["_id"] for event in take(stream, 2)] == [0, 1]
+
+
+def test_a_lookup_by_another_stream_hides_no_event(db):
+    def watch(status, **options):
+        return db.c.watch([{"$match": {"fullDocument.status": status}}], "updateLookup", **options)
+
+    db.c.insert_one({"_id": 0, "status": "open"})
+    with watch("void") as other:
+        token = other.resume_token
+        db.c.update_one({"_id": 0}, {"$set": {"total": 100}})
+        db.c.insert_one({"_id": 1, "status": "void"})
+        assert take_through(other, 1) == []
+        db.c.update_one({"_id": 0}, {"$set": {"status": "paid"}})
+        db.c.insert_one({"_id": 2, "status": "paid"})
+        with watch("paid", resume_after=token) as stream:
+            assert len(take_through(stream, 2)) == 2
