@@ -60,7 +60,9 @@ struct Services {
   std::atomic<int> piece_writers = 0;
   Backlog backlog{1024, std::chrono::milliseconds(250)};
   std::binary_semaphore large_selection{1};
-  runtime::FairQueue turns;           // Of requests, in any of the pools.
+  runtime::FairQueue turns;  // Of requests, in any of the pools.
+  // For long work that the size of its request bounds, which must not wait for searches in `pool`.
+  Pool batches{"write", static_cast<int>(pool.most_threads())};
   Pool large_pool{"write-large", 1};  // For changes in pieces.
   Pool disk{"write-disk", 16};        // For short work that must wait for the disk.
   Pool quick{"write", 2};             // For short work, which must not queue behind scans.

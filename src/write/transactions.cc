@@ -265,9 +265,11 @@ void Transactions::Task::Run() try {
 }
 
 void Transactions::Task::OnLong() {
-  outcome.overloaded = work == &Transactions::RunStatements && request_.may_refuse &&
-                       services_.pool.Overloaded(request_.client);
-  outcome.overloaded ? Finish(std::nullopt) : Resumable::OnLong();
+  const bool has_statements = work == &Transactions::RunStatements;
+  Pool& pool =
+      has_statements && request_.verb != Verb::kInsert ? services_.pool : services_.batches;
+  outcome.overloaded = has_statements && request_.may_refuse && pool.Overloaded(request_.client);
+  outcome.overloaded ? Finish(std::nullopt) : RunIn(pool);
 }
 
 void Transactions::RunBegin(const TaskPtr& task) {
