@@ -45,7 +45,7 @@ class Round {
     if (!IsUnique(view_, job) || (job.enforced && own.verdict_clean)) {
       out.changes.emplace_back(catalog::CommitJob{.job = job.id, .keep_controls = true});
     } else if (own.complete && !job.enforced && !enforcing_ && own_.has_all_enforced &&
-               (IsMajority(view_, Fit(job)) || LeavesNobodyUnfit(job))) {
+               ((IsMajority(view_, Fit(job)) && !AwaitsSuccessor(job)) || LeavesNobodyUnfit(job))) {
       // One at a time: the next needs a majority that holds this one too.
       enforcing_ = true;
       out.changes.emplace_back(catalog::Enforce{job.id});
@@ -53,14 +53,17 @@ class Round {
   }
 
   // A member that is away may return, and use a retired index while it builds the successor.
-  void ForgetRetired() {
+  void ForgetRetired(const Reports& all) {
     for (const auto& [ns, collection] : view_.catalog.retiring) {
       for (const catalog::Index& retired : collection->retired) {
         const catalog::Index& successor = *collection->FindIndex(retired.spec.name);
         const auto has_it = [&](const MemberId& member) {
-          return reports_.contains(member) && reports_.at(member)->HasReady(successor.job);
+          return all.contains(member) && all.at(member)->HasReady(successor.job);
         };
-        if (!std::ranges::all_of(view_.voters, has_it)) continue;
+        if (!std::ranges::all_of(view_.voters, has_it) ||
+            !std::ranges::all_of(view_.nonvoters, has_it)) {
+          continue;
+        }
         out.changes.emplace_back(catalog::ForgetRetired{ns, successor.id});
         break;
       }
@@ -77,6 +80,18 @@ class Round {
   bool LeavesNobodyUnfit(const Job& job) const {
     return view_.on_empty.contains(job.id) && !job.paused && job.docs_per_second == 0 &&
            std::ranges::includes(job.votes, view_.reachable);
+  }
+
+  // A leader without the index holds writes, and a holder with priority 0 cannot stand in for it. A
+  // member that is away is not awaited, since it copies a store when it returns.
+  bool AwaitsSuccessor(const Job& job) const {
+    const std::set<MemberId> fit = Fit(job);
+    if (OutlastsAnyMinority(fit, view_.passive, view_.voters.size())) return false;
+    return std::ranges::any_of(view_.reachable, [&](const MemberId& member) {
+      if (fit.contains(member) || view_.passive.contains(member)) return false;
+      return !reports_.contains(member) ||
+             (reports_.at(member)->has_all_enforced && !Of(member, job).stalled);
+    });
   }
 
   // The members that hold every enforced index, and those of `job`.
@@ -114,9 +129,10 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
   OnReport(MakeReport(view), now_ms);
   std::erase_if(heard_,
                 [&](const auto& item) { return now_ms - item.second.at_ms > kReportLifeMs; });
-  Reports reports, voting;
+  Reports reports, voting, all;
   for (const auto& [member, heard] : heard_) {
     if (heard.report.verifications != view.catalog.Verifications(member)) continue;
+    all[member] = &heard.report;
     // One that is aside serves nothing, and is not awaited, but a majority may need its vote.
     const bool aside =
         heard.report.aside && view.voters.contains(member) && now_ms - heard.at_ms < kFreshMs;
@@ -130,7 +146,7 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
   }
   if (round.out.changes.empty()) round.out.changes = migrations_.Decide(view, reports, now_ms);
   if (auto aside = DecideAside(view, reports)) round.out.changes.emplace_back(std::move(*aside));
-  round.ForgetRetired();
+  round.ForgetRetired(all);
   round.out.ratings = ratings_.Rate(view, reports, now_ms);
   return std::move(round.out);
 }

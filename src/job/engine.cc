@@ -319,8 +319,9 @@ class Engine::Parts {
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     coordinator::View view{.catalog = snapshot->catalog(), .self = self_, .leading = leading};
     for (const replica::MemberStatus& member : status.members) {
+      (member.voter ? view.voters : view.nonvoters).insert(member.id);
       if (!member.voter) continue;
-      view.voters.insert(member.id);
+      if (member.placement.priority == 0) view.passive.insert(member.id);
       const bool verified =
           member.state == replica::State::kPrimary || member.state == replica::State::kSecondary;
       if (member.reachable && verified) view.reachable.insert(member.id);

@@ -250,7 +250,7 @@ void Leader::Describe(MemberStatus& member) const {
   if (member.voting != VotingRole::kJoining) return;
   member.held_back = PromotionProblem(member.id);
   member.awaited_voter = VoterUnawareOfJoiners();
-  member.lacks_indexes = progress.applied >= node_.index().config_position() && !Equipped(*peer);
+  member.lacks_indexes = progress.applied >= IndexesDueAt() && !Equipped(*peer);
 }
 
 }  // namespace underway::raft

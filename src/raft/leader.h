@@ -137,6 +137,7 @@ class Leader {
   void CheckSetGoesOn(const Config& next) const;
   // One that holds promotions back, by preference a silent one. Empty if none does.
   MemberId VoterUnawareOfJoiners() const;
+  Position IndexesDueAt() const;
   bool Equipped(const Peer& joiner) const;
   void PromoteJoiners();
   void RaiseSetVersion();

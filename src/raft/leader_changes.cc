@@ -174,9 +174,14 @@ MemberId Leader::VoterUnawareOfJoiners() const {
   return unaware;
 }
 
+// After a restart `unique_since` is unknown, and the term's start stands for it.
+Position Leader::IndexesDueAt() const {
+  return std::max({node_.index().config_position(), node_.store.unique_since, term_start_});
+}
+
 // Otherwise a set could grow until one crash leaves no member that can take inserts.
 bool Leader::Equipped(const Peer& joiner) const {
-  return joiner.progress().equipped_at >= node_.index().config_position();
+  return joiner.progress().equipped_at >= IndexesDueAt();
 }
 
 void Leader::PromoteJoiners() {

@@ -44,6 +44,8 @@ class CoordinatorTest : public testing::Test {
             .halted = halted_ ? std::set{job_} : std::set<catalog::JobId>(),
             .leading = member == "a",
             .voters = {"a", "b", "c", "d", "e"},
+            .passive = passive_,
+            .nonvoters = nonvoters_,
             .reachable = reachable_};
   }
 
@@ -95,6 +97,7 @@ class CoordinatorTest : public testing::Test {
   catalog::JobId job_ = 0;
   std::map<MemberId, Progress> progress_;
   Members reachable_{"a", "b", "c", "d", "e"};
+  Members passive_, nonvoters_;
   Coordinator coordinator_;
   int64_t now_ms_ = 0;
   bool halted_ = true;  // An unfinished copy does not advance.
@@ -365,6 +368,31 @@ TEST_F(CoordinatorTest, CopiesThatAreBegunComeFirstEvenTheLeaders) {
   progress_["e"].percent = 1;
   Settle();
   EXPECT_EQ(job().copiers, (Members{"a", "e"}));
+}
+
+TEST_F(CoordinatorTest, AUniqueIndexAwaitsEnoughHoldersThatMayLeadWhileOneIsBuilding) {
+  passive_ = {"b", "c"};
+  Build(/*unique=*/true);
+  Complete({"a", "b", "c", "d"});
+  EXPECT_FALSE(job().enforced);
+  reachable_.erase("e");
+  Settle();
+  EXPECT_TRUE(job().enforced);
+}
+
+TEST_F(CoordinatorTest, AReplacedIndexStaysUntilMembersWithoutAVoteHaveItsSuccessor) {
+  nonvoters_ = {"f"};
+  Build(/*unique=*/false);
+  Complete(reachable_);
+  const catalog::ReplaceIndex replacement{"d.c", {"x", bson::FromJson(R"({"x": -1})")}};
+  job_ = Apply(catalog_, replacement, 0).jobs.back();
+  Settle();
+  ASSERT_EQ(job().state, JobState::kCommitted);
+  EXPECT_FALSE(catalog_.retiring.empty());
+  progress_["f"].complete = true;
+  coordinator_.OnReport(MakeReport(ViewOf("f")), now_ms_);
+  Settle();
+  EXPECT_TRUE(catalog_.retiring.empty());
 }
 
 }  // namespace

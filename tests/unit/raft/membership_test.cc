@@ -367,5 +367,20 @@ TEST(Membership, ALeaderThatLosesItsVoteGivesNotice) {
   EXPECT_NE(set.LeaderAmong("bc"), 0);
 }
 
+TEST(Membership, AJoinerAlsoNeedsAUniqueIndexThatTookEffectAfterItsAddition) {
+  Cluster set;
+  set.Found("abc");
+  EXPECT_EQ(Change(set, 'a', Kind::kAddVoter, 'd'), "");
+  const Position enforced = set.Write('a', "enforce");
+  set.node('a').OnStoreState({.unique_since = enforced});
+  set.Add("d", "abcd");
+  set.node('d').OnStoreState({.equipped_at = enforced - 1});
+  set.Tick(kLong);
+  EXPECT_EQ(Voters(set, 'a'), Names("abc"));
+  set.node('d').OnStoreState({.equipped_at = enforced});
+  set.Tick(10);
+  EXPECT_EQ(Voters(set, 'a'), Names("abcd"));
+}
+
 }  // namespace
 }  // namespace underway::raft
