@@ -49,7 +49,8 @@ void BuildLimits::CountLongKeys(size_t slot, const store::Entries& entries,
       stored_bytes_ = store_.Current()->TableBoundsBytes();
     }
     expected_bytes_ += more;
-    if (stored_bytes_ + (expected_by_all += more) <= store::kMaxTableBoundsBytes) continue;
+    const uint64_t expected = expected_by_all += more;
+    if (stored_bytes_ + expected <= store::kMaxTableBoundsBytes) continue;
     Object(
         "index keys of over 256 KiB would overfill their share of memory. Index a prefix or a hash "
         "of such values, or drop an index that has them",
