@@ -12,6 +12,7 @@
 #include "command/transactions.h"
 #include "command/trusted_collections.h"
 #include "member/member.h"
+#include "write/shared_numbers.h"
 #include "write/transactions.h"
 #include "write/writer.h"
 
@@ -252,12 +253,17 @@ WriteNumbers::Attempt AttemptOf(const Call& call) {
 }
 
 // It comes before the check for the lead, whose refusal would send the write to a member that knows
-// nothing of the other.
+// less of the other.
 void ClaimNumber(Call& call) {
   const Clock::time_point now = Clock::now();
-  switch (call.service().write_numbers().Claim(AttemptOf(call), now)) {
+  WriteNumbers& numbers = call.service().write_numbers();
+  switch (numbers.Claim(AttemptOf(call), now)) {
     case WriteNumbers::Verdict::kAdmitted:
-      return FetchFirst(call, AdmitByKind);
+      call.set_sharing(write::Sharing::kUnknown);
+      break;
+    case WriteNumbers::Verdict::kUnanswered:
+      call.set_sharing(write::Sharing::kHarmless);
+      break;
     case WriteNumbers::Verdict::kTooOld:
       Fail(Code::kTransactionTooOld, "txnNumber {} is less than the session's last",
            *call.request().txn_number);
@@ -265,11 +271,13 @@ void ClaimNumber(Call& call) {
       if (now < call.started() + kCloseWait) return call.WakeAt(now + kClosePoll, ClaimNumber);
       [[fallthrough]];
     case WriteNumbers::Verdict::kShared:
-      Fail(Code::kConflictingOperationInProgress,
-           "another write of this session has txnNumber {}: await each before you send the next. "
-           "If this is a retry, its first attempt may have run",
-           *call.request().txn_number);
+      if (call.member().replica().WritableTerm() == 0 ||
+          numbers.WentOnEarly(AttemptOf(call).session, now)) {
+        throw write::SharedNumberError(*call.request().txn_number);
+      }
+      call.set_sharing(write::Sharing::kSuspected);  // The writer knows whether it has skipped.
   }
+  FetchFirst(call, AdmitByKind);
 }
 
 // So that the session's next write has skipped no number.
@@ -292,7 +300,7 @@ void Admit(Call& call) {
   if (call.request().database == auth::kAdminDatabase) GuardTrusted(call);
   AuditRequest(call);
   if ((kind == Kind::kRead || kind == Kind::kWrite) && call.acknowledged() &&
-      call.client().connection().late()) {
+      call.client().connection().late() && !MayBeBranch(call)) {
     throw wire::OverloadError("requests wait too long to be read");
   }
   if (call.request().in_transaction) {

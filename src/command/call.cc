@@ -130,6 +130,11 @@ void Call::Interrupt() {
   loop_.Post([self = shared_from_this()] { self->Abandon(self->wait_); });
 }
 
+void Call::LeaveUnattended() {
+  if (request_.command->kind != Kind::kWrite) return Interrupt();
+  unattended_ = acknowledged();  // An unacknowledged write must run although its client has left.
+}
+
 void Call::Sever() {
   loop_.Post([self = shared_from_this()] {
     if (self->waiting_) self->client_.connection().Sever();
@@ -237,7 +242,8 @@ void Call::Enter(Pool& pool, Step step, bool brief) {
 
 void Call::CheckRoom(Pool& pool) const {
   // A getMore that is refused wastes all the work of its cursor.
-  const bool delayed = pool.Overloaded(client_id_) && request_.command->name != "getMore";
+  const bool delayed =
+      pool.Overloaded(client_id_) && request_.command->name != "getMore" && !MayBeBranch(*this);
   const size_t fetches = &pool == &service_.disk_pool() ? service_.fetches().waiting() : 0;
   if (delayed || pool.queued() + fetches >= service_.options().max_queued_requests) {
     throw wire::OverloadError("too many long requests are waiting");

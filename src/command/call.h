@@ -27,6 +27,9 @@
 #include "wire/message.h"
 #include "wire/skimmer.h"
 
+namespace underway::write {
+enum class Sharing : uint8_t;
+}
 namespace underway::member {
 class Member;
 }
@@ -146,6 +149,14 @@ class Call : public std::enable_shared_from_this<Call> {
   // Keeps it until the reply.
   void Keep(replica::HandoverNotice::Hold hold) { hold_ = std::move(hold); }
 
+  // What is known of other writes with its txnNumber.
+  write::Sharing sharing() const { return sharing_; }
+  void set_sharing(write::Sharing sharing) { sharing_ = sharing; }
+
+  // Its connection has closed. A write is not interrupted by that, but the writer reads the flag.
+  void LeaveUnattended();
+  const std::atomic<bool>& unattended() const { return unattended_; }
+
   // The reply has the driver send this write again.
   void ExpectRetry() { write_is_retried_ = true; }
 
@@ -213,6 +224,8 @@ class Call : public std::enable_shared_from_this<Call> {
   bool asks_to_resend_ = false;
   bool write_is_retried_ = false;
   bool greets_ = false;
+  write::Sharing sharing_{};
+  std::atomic<bool> unattended_ = false;
   LastStep last_step_;
   Step after_pool_;                    // See CheckThen.
   Deadline abandon_at_ = kNoDeadline;  // For a write that was killed.

@@ -23,11 +23,6 @@ int32_t NextOperationId() {
   return static_cast<int32_t>(++last & std::numeric_limits<int32_t>::max());
 }
 
-// An unacknowledged write must run although its client has left.
-void LeaveUnattended(Call& call) {
-  if (call.request().command->kind != Kind::kWrite) call.Interrupt();
-}
-
 }  // namespace
 
 Client::Client(Service& service, wire::Connection& connection)
@@ -84,7 +79,7 @@ void Client::OnOverlapping(const wire::Header& header, std::string_view message)
 
 void Client::OnHangUp() {
   link_->open = false;
-  for (const auto& [operation_id, call] : listed_) LeaveUnattended(*call);
+  for (const auto& [operation_id, call] : listed_) call->LeaveUnattended();
 }
 
 void Client::NoteCommand(const Command* command) {
@@ -105,7 +100,7 @@ void Client::StampReply() {
 
 void Client::Finish(const Call& call, std::string message, bool streaming) {
   if (!message.empty()) StampReply();
-  if (driver.asynchronous) link_->answered = link_->requests.load();
+  if (driver.asynchronous && link_->open) link_->answered = link_->requests.load();
   NoteCommand(call.request().command);
   streaming_ = streaming;
   if (!streaming) streamed_counter.reset();
@@ -149,7 +144,7 @@ void Client::SetUser(auth::User user) {
 }
 
 ListedCalls::iterator Client::List(std::shared_ptr<Call> call) {
-  if (connection_.hung_up()) LeaveUnattended(*call);
+  if (connection_.hung_up()) call->LeaveUnattended();
   const std::lock_guard lock(mutex_);
   return listed_.emplace(listed_.end(), NextOperationId(), std::move(call));
 }

@@ -222,6 +222,12 @@ std::function<bool()> WatchTransaction(const Call& call) {
   return [&all = TransactionsOf(call), id = TransactionOf(call)] { return !all.IsOpen(id); };
 }
 
+bool MayBeBranch(const Call& call) {
+  const Request& request = call.request();
+  return request.in_transaction && !request.starts_transaction && !request.ends_transaction &&
+         call.client().driver.asynchronous;
+}
+
 bool SurvivesRefusal(const Call& call) {
   const Request& request = call.request();
   return request.ends_transaction || (request.starts_transaction && !call.joined() &&

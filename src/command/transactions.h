@@ -17,6 +17,10 @@ void LeaveTransaction(Call& call);
 // The result says, at any later time, whether the command's transaction has ended.
 std::function<bool()> WatchTransaction(const Call& call);
 
+// Whether other branches of the program may be at work in the command's transaction. If it failed,
+// the driver would send their writes outside the transaction. So it waits for a busy member.
+bool MayBeBranch(const Call& call);
+
 // Whether a driver may send this command of a transaction again after a refusal. Otherwise the
 // refusal aborts the transaction, which must run again as a whole. Ask before FailTransaction.
 bool SurvivesRefusal(const Call& call);

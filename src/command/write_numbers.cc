@@ -7,6 +7,10 @@ bool WriteNumbers::Session::MayBeResent() const {
   return link->answered < request || (!link->open && link->requests == request);
 }
 
+bool WriteNumbers::Session::LostUnanswered() const {
+  return link && !link->open && link->answered < request;
+}
+
 WriteNumbers::Session& WriteNumbers::Shard::Find(uint64_t session) {
   if (const auto found = young.find(session); found != young.end()) return found->second;
   auto kept = old.extract(session);
@@ -19,7 +23,8 @@ WriteNumbers::Verdict WriteNumbers::Claim(Attempt attempt, Clock::time_point now
   const std::lock_guard lock(shard.mutex);
   Session& last = shard.Find(attempt.session);
   const int64_t step = attempt.number - last.number;
-  if (step > 1 || (step == 1 && last.MayBeResent())) last.doubted_until = now + kDoubt;
+  if (step > 1) last.doubted_until = now + kDoubt;
+  if (step == 1 && last.MayBeResent()) last.doubted_until = last.early_until = now + kDoubt;
   if (now < last.doubted_until) {
     if (attempt.number < last.number) return Verdict::kTooOld;
     if (attempt.number == last.number && last.link) {
@@ -28,13 +33,21 @@ WriteNumbers::Verdict WriteNumbers::Claim(Attempt attempt, Clock::time_point now
       if (open) return Verdict::kInDoubt;
     }
   }
+  last.any_answered = step < 0 || (step == 0 && (last.any_answered || !last.LostUnanswered()));
   last.number = attempt.number;
   last.request = attempt.link->requests;
   last.link = std::move(attempt.link);
-  return Verdict::kAdmitted;
+  return step == 0 && !last.any_answered ? Verdict::kUnanswered : Verdict::kAdmitted;
+}
+
+bool WriteNumbers::WentOnEarly(uint64_t session, Clock::time_point now) {
+  Shard& shard = shards_[session % kShards];
+  const std::lock_guard lock(shard.mutex);
+  return now < shard.Find(session).early_until;
 }
 
 void WriteNumbers::Release(const Attempt& attempt) {
+  if (!attempt.link->open) return;  // That says as much, and also that it was not answered.
   Shard& shard = shards_[attempt.session % kShards];
   const std::lock_guard lock(shard.mutex);
   Session& last = shard.Find(attempt.session);

@@ -4,7 +4,8 @@
 // Each write takes a new number, so two share one only if their session has skipped another, or has
 // gone on from a write that may yet be sent again. In such a session a repeated number is a retry
 // only if the first attempt may have failed: it was told to retry, or its connection closed before
-// it carried another request.
+// it carried another request. A member misses the numbers that other leaders saw, so only the log
+// can confirm a skip: see write/shared_numbers.h.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -37,12 +38,15 @@ class WriteNumbers {
   };
   enum class Verdict {
     kAdmitted,
-    kInDoubt,  // It is a retry if the first attempt's connection closes.
+    kUnanswered,  // It is admitted, and each earlier attempt here lost its connection unanswered.
+    kInDoubt,     // It is a retry if the first attempt's connection closes.
     kShared,
     kTooOld,
   };
 
   Verdict Claim(Attempt attempt, Clock::time_point now);
+  // Whether the session is doubted for going on from a write that may yet be sent again.
+  bool WentOnEarly(uint64_t session, Clock::time_point now);
   // The attempt's driver may send its number again.
   void Release(const Attempt& attempt);
 
@@ -53,11 +57,14 @@ class WriteNumbers {
 
   struct Session {
     bool MayBeResent() const;
+    bool LostUnanswered() const;
 
     int64_t number = 0;
     std::shared_ptr<const Link> link;  // Null once it is released.
     uint64_t request = 0;              // Of that link.
+    bool any_answered = false;         // Of the attempts before that one, with its number.
     Deadline doubted_until;
+    Deadline early_until;
   };
   struct Shard {
     Session& Find(uint64_t session);

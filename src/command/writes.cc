@@ -15,6 +15,7 @@
 #include "query/text_match.h"
 #include "store/store.h"
 #include "write/blocks.h"
+#include "write/sessions.h"
 #include "write/transactions.h"
 #include "write/writer.h"
 
@@ -101,6 +102,11 @@ bool BypassesValidator(Call& call) {
 
 using Results = std::vector<write::StatementResult>;
 
+size_t CountCutOff(const Call& call, const write::Outcome& outcome) {
+  if (call.arguments().Flag("ordered", true)) return 1;
+  return call.request().batch.size() - outcome.results.size();
+}
+
 // Throws unless the outcome has results. Each statement that was due, and cut off, gets the error.
 Results TakeResults(Call& call, write::Outcome&& outcome) {
   call.set_may_have_effect(outcome.logged);
@@ -108,11 +114,41 @@ Results TakeResults(Call& call, write::Outcome&& outcome) {
   if (outcome.error) throw Error(*outcome.error);
   if (outcome.cut_by) {
     if (call.service().stopping()) throw Error(*outcome.cut_by);  // The next leader runs the rest.
-    const bool ordered = call.arguments().Flag("ordered", true);
-    outcome.results.resize(ordered ? outcome.results.size() + 1 : call.request().batch.size(),
+    outcome.results.resize(outcome.results.size() + CountCutOff(call, outcome),
                            {.error = outcome.cut_by});
   }
   return std::move(outcome.results);
+}
+
+// The reply says that some statements have not run, but another attempt may yet arrive.
+bool MustStoreCut(const Call& call, const write::Outcome& outcome) {
+  return outcome.cut_by && call.request().txn_number && !call.service().stopping();
+}
+
+void StoreCut(const Call& call, const write::Outcome& outcome, Done done) {
+  call.member().writer().LogRecords(
+      [retry = TransactionOf(call), first = outcome.results.size(),
+       count = CountCutOff(call, outcome), error = *outcome.cut_by](write::Draft& draft) {
+        if (!write::RememberCut(draft, retry, first, count, error)) throw UnknownOutcome();
+      },
+      std::move(done));
+}
+
+void Answer(Call& call, write::Outcome&& outcome, const auto& describe) {
+  if (call.request().in_transaction) call.Reauthorize();  // No sequencer has judged it.
+  if (!outcome.error) call.set_position(outcome.position);
+  const std::optional<Error> stopped = outcome.job_stopped_by;
+  describe(call, TakeResults(call, std::move(outcome)), !stopped);
+  // A write error alone would say that the statement has changed nothing.
+  if (stopped) AddWriteConcernError(call.reply(), {stopped->code(), stopped->what()});
+}
+
+void AnswerUnconfirmed(Call& call, write::Outcome&& outcome, const auto& describe,
+                       const Error& reason) {
+  describe(call, TakeResults(call, std::move(outcome)), false);
+  AddWriteConcernError(
+      call.reply(),
+      {reason.code(), fmt::format("{}: the write may or may not take effect", reason.what())});
 }
 
 // A date from a slow clock would make a TTL index delete a new document.
@@ -137,9 +173,11 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
                        .ordered = call.arguments().Flag("ordered", true),
                        .let = call.arguments().Document("let"),
                        .now_millis = now_millis ? *now_millis : SetMillis(),
+                       .sharing = call.sharing(),
                        .client = call.client_id(),
+                       .client_left = &call.unattended(),
                        .caller = CallerOf(call),
-                       .may_refuse = call.acknowledged()};
+                       .may_refuse = call.acknowledged() && !MayBeBranch(call)};
   write.may_run_as_job =
       std::ranges::any_of(write.statements, &write::Statement::multi) && AsksForJob(request);
   if (const auto rate = call.arguments().Count("docsPerSecond")) {
@@ -160,12 +198,15 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
     write.retry = TransactionOf(call);
   }
   auto done = call.AwaitEnd<write::Outcome>([describe](Call& call, write::Outcome&& outcome) {
-    if (call.request().in_transaction) call.Reauthorize();  // No sequencer has judged it.
-    if (!outcome.error) call.set_position(outcome.position);
-    const std::optional<Error> stopped = outcome.job_stopped_by;
-    describe(call, TakeResults(call, std::move(outcome)), !stopped);
-    // A write error alone would say that the statement has changed nothing.
-    if (stopped) AddWriteConcernError(call.reply(), {stopped->code(), stopped->what()});
+    if (!MustStoreCut(call, outcome)) return Answer(call, std::move(outcome), describe);
+    const auto cut = std::make_shared<write::Outcome>(std::move(outcome));
+    call.set_may_have_effect(true);
+    StoreCut(call, *cut,
+             call.AwaitSuccess([=](Call& call) { Answer(call, std::move(*cut), describe); }));
+    call.IfAbandoned([=](Call& call, const Error& reason) {
+      AnswerUnconfirmed(call, std::move(*cut), describe, reason);
+      return true;
+    });
   });
   write::Writer& writer = call.member().writer();
   if (request.in_transaction) {
@@ -177,10 +218,8 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
     if (!outcome) return false;
     // With nothing left to run, a driver that sends it again undoes no kill.
     if (call.op().killed() && !outcome->error && !outcome->cut_by) throw UnknownOutcome();
-    describe(call, TakeResults(call, std::move(*outcome)), false);
-    AddWriteConcernError(
-        call.reply(),
-        {reason.code(), fmt::format("{}: the write may or may not take effect", reason.what())});
+    if (MustStoreCut(call, *outcome)) StoreCut(call, *outcome, [](const auto& /*error*/) {});
+    AnswerUnconfirmed(call, std::move(*outcome), describe, reason);
     return true;
   });
 }

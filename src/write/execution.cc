@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "base/set_version.h"
 #include "write/lane.h"
+#include "write/shared_numbers.h"
 #include "write/statement_record.h"
 
 namespace underway::write {
@@ -277,6 +278,13 @@ std::unique_ptr<Action> Execution::Parse(size_t number, const Rules* rules) {
   return std::make_unique<Action>(request_.verb, statement, *variables_);
 }
 
+// The code is retryable, so that a retry runs the rest.
+void Execution::RequireClient() const {
+  if (request_.client_left != nullptr && *request_.client_left) {
+    Fail(Code::kExceededTimeLimit, "the client left before the write had ended");
+  }
+}
+
 void Execution::AwaitRoom() {
   operation_.Check();
   services_.sequencer.AwaitRoom(term_);
@@ -316,6 +324,7 @@ void Execution::AwaitTurn(const Draft& draft, const Statement& statement) {
       !services_.statement_jobs.Runs(collection, StatementDigest(statement, request_.let))) {
     return;
   }
+  RequireClient();
   waiting_since_.reset();  // It may be another client's, so it waits as long as that one does.
   throw Wait{0, "the same statement is running"};
 }
@@ -400,7 +409,7 @@ bool Execution::Step(Draft* offered) {
     Submit(draft, std::move(results));
     return false;
   }
-  if (request_.retry) Remember(draft, request_, *digest_, 0, results);
+  StageResults(draft, results);
   RequireDiskRoom(draft.footprint());
   Hold();  // Until OnLogged or OnLost.
   outcome_.results = std::move(results);
@@ -424,12 +433,20 @@ void Execution::Keep(std::vector<StatementResult> results) {
   }
 }
 
+void Execution::StageResults(Draft& draft, std::span<const StatementResult> results) const {
+  if (!request_.may_run_as_job) RequireClient();  // The list of jobs tells of the others.
+  if (!request_.retry) return;
+  if (outcome_.results.empty()) RememberSkip(draft, request_);
+  Remember(draft, request_, *digest_, outcome_.results.size(), results);
+}
+
 bool Execution::TakeRemembered(Draft& draft) {
   if (!request_.retry) return false;
   if (outcome_.results.empty()) {
     if (auto earlier = SentAsDroppedUser(draft, request_)) request_.retry = std::move(earlier);
   }
   auto results = Recall(draft, request_, *digest_, outcome_.results.size());
+  if (outcome_.results.empty()) CheckSharedNumber(draft, request_, results.has_value());
   if (!results) return false;
   results->resize(std::min(results->size(), request_.statements.size() - outcome_.results.size()));
   const Held held(*this);
@@ -557,7 +574,7 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
     if (result.error && error_bytes_ > kMaxWriteErrorBytes)
       result.error.emplace(result.error->code(), "");
   }
-  if (request_.retry) Remember(draft, request_, *digest_, outcome_.results.size(), results);
+  StageResults(draft, results);
   const bool logs = draft.has_effects();
   const size_t weight = draft.weight();
   std::unique_ptr<PieceWriter> piece_writer;

@@ -55,6 +55,7 @@ class Execution final : public Resumable {
   void Release() { state_ = State::kOpen; }
   void Confirm();
   Outcome Failure(Error error) const;
+  void RequireClient() const;
   void AwaitRoom();
   void RequireDiskRoom(const Footprint& write, size_t statements = 1);
   void StepWithPermit();
@@ -69,6 +70,7 @@ class Execution final : public Resumable {
   bool Fills(size_t bytes, size_t statements) const;
   void CheckRoomInReply(const std::vector<StatementResult>& results) const;
   void Keep(std::vector<StatementResult> results);
+  void StageResults(Draft& draft, std::span<const StatementResult> results) const;
   bool TakeRemembered(Draft& draft);
   void RunPlanned(Draft& draft, Planned& planned, PieceWriter* piece_writer = nullptr);
   bool Refresh(Draft& draft, Planned& planned, bool lock);

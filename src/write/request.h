@@ -1,6 +1,7 @@
 // A client's write command, and what came of it. Every view borrows from the command's message.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -67,6 +68,14 @@ struct Retry {
   bool defers_conflicts = false;
 };
 
+// Whether another write has the request's txnNumber, as far as this member's connections tell.
+enum class Sharing : uint8_t {
+  kImpossible,  // Its driver gives each write a number of its own.
+  kUnknown,
+  kSuspected,  // An earlier request with that number shows no sign of having failed.
+  kHarmless,   // Each earlier one lost its connection unanswered, so none was acknowledged.
+};
+
 struct Request {
   std::string ns;
   Verb verb = Verb::kInsert;
@@ -75,7 +84,10 @@ struct Request {
   bson::View let;
   int64_t now_millis = WallMillis();  // $$NOW.
   std::optional<Retry> retry;
+  Sharing sharing = Sharing::kImpossible;
   ClientId client = 0;
+  // Once it is true, no further statement is logged: that could undo its client's later writes.
+  const std::atomic<bool>* client_left = nullptr;
   std::shared_ptr<const Caller> caller;  // Null if it needs no rights.
   bool may_refuse = true;                // For overload. Not if the client will never hear of it.
   Clock::duration longest_wait = kLongestWait;

@@ -13,9 +13,7 @@ namespace {
 
 constexpr uint8_t kVersion = 1;
 constexpr uint8_t kVersionWithChecksum = 2;  // From kSetVersion6 on.
-// A transaction's beginning is stored as a record, with no results, of this statement.
-constexpr size_t kBeginning = UINT32_MAX;
-constexpr size_t kSessionIdBytes = 16;  // In Retry::session. The rest names the user.
+constexpr size_t kSessionIdBytes = 16;       // In Retry::session. The rest names the user.
 constexpr size_t kForgetPerEntry = 256;
 // A driver may cut a batch that fills a message at another place when it retries, but not this
 // soon.
@@ -170,6 +168,23 @@ void Remember(Draft& draft, const Retry& retry, size_t first,
   Stage(draft, retry, first, std::nullopt, results);
 }
 
+int64_t StoredNumber(Draft& draft, const Retry& retry, size_t first) {
+  const auto bytes = draft.GetSession(RecordKey(retry, first));
+  if (!bytes) return 0;
+  Reader in(*bytes);
+  return GetHeader(in).txn_number;
+}
+
+bool RememberCut(Draft& draft, const Retry& retry, size_t first, size_t count, const Error& error) {
+  if (StoredNumber(draft, retry, first) == retry.txn_number) return false;
+  if (StoredNumber(draft, retry, 0) != retry.txn_number) return true;  // The session has gone on.
+  // Only the first has the text, so that the entry stays under a megabyte.
+  std::vector<StatementResult> results(count, {.error = Error(error.code(), "")});
+  results.at(0).error = error;
+  Remember(draft, retry, first, results);
+  return true;
+}
+
 Digest DigestOf(const Request& request, Operation& operation) {
   const uint64_t kind = 2 * static_cast<uint64_t>(request.verb) + (request.ordered ? 1 : 0);
   Digest digest{Checksum(request.let.bytes(), Checksum(request.ns, kind))};
@@ -230,10 +245,10 @@ std::optional<Retry> SentAsDroppedUser(Draft& draft, const Request& request) {
 }
 
 void RememberBeginning(Draft& draft, const Retry& transaction) {
-  if (Recall(draft, transaction, 0) || Recall(draft, transaction, kBeginning)) {
+  if (Recall(draft, transaction, 0) || Recall(draft, transaction, kBeginningRecord)) {
     throw UsedNumberError(transaction);
   }
-  Remember(draft, transaction, kBeginning, {});
+  Remember(draft, transaction, kBeginningRecord, {});
 }
 
 Error UsedNumberError(const Retry& transaction) {

@@ -16,13 +16,24 @@
 
 namespace underway::write {
 
+// Records with no results, under numbers that no statement has.
+inline constexpr size_t kBeginningRecord = UINT32_MAX;  // Of a transaction.
+inline constexpr size_t kSkipRecord = UINT32_MAX - 1;   // See shared_numbers.h.
+
 std::string RecordKey(const Retry& retry, size_t first);
+
+// The transaction number of that record, or 0 if there is none.
+int64_t StoredNumber(Draft& draft, const Retry& retry, size_t first);
 
 // The results from statement `first` on, if they ran before. Throws kTransactionTooOld.
 std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Retry& retry, size_t first);
 
 void Remember(Draft& draft, const Retry& retry, size_t first,
               std::span<const StatementResult> results);
+
+// Stages `error` as the result of `count` statements, so that no other attempt runs them. Returns
+// false if one has come that far already.
+bool RememberCut(Draft& draft, const Retry& retry, size_t first, size_t count, const Error& error);
 
 // What tells a request from another that was given its number.
 struct Digest {

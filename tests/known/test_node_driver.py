@@ -2,7 +2,6 @@
 
 from bson import Int64
 from driver_tools import connect_as
-from job_tools import make_leader
 from known_bugs import known_bug
 from locked_set import key_flags
 from transaction_tools import RawTransaction, insert
@@ -10,20 +9,6 @@ from transaction_tools import RawTransaction, insert
 
 def new_session():
     return {"lsid": RawTransaction().fields["lsid"]}
-
-
-@known_bug("KB121", "a new leader takes the second of two equal writes for the first one's retry")
-def test_each_of_two_equal_writes_runs_or_fails_across_a_change_of_leader(make_set):
-    members = make_set(3)
-    members.client.test.counters.insert_one({"_id": 1, "n": 0})
-    step = {"q": {"_id": 1}, "u": {"$inc": {"n": 1}}}
-    write = {"update": "counters", "updates": [step], "txnNumber": Int64(2)} | new_session()
-    acknowledged = 0
-    for member in members.members[:2]:
-        make_leader(members, member)
-        with connect_as("nodejs", member) as connection:
-            acknowledged += connection.command(write).get("nModified", 0)
-    assert members.client.test.counters.find_one()["n"] == acknowledged
 
 
 @known_bug("KB290", "another set of the same name takes a write that comes on a new connection")

@@ -32,13 +32,16 @@ class Counter:
         return member.client.test.counters.find_one({"_id": self.session})["n"]
 
 
-@pytest.mark.parametrize("second", ["another connection", "the same", "after a close"])
+@pytest.mark.parametrize(
+    "second", ["another connection", "the same", "after a close", "after an immediate close"]
+)
 def test_each_of_two_equal_writes_runs_or_fails(lone, second):
     counter = Counter()
     with connect_as("nodejs", lone) as one, connect_as("nodejs", lone) as other:
         assert one.command(counter.step(2))["n"] == 1
         if second == "after a close":
             one.command({"ping": 1})
+        if second.endswith("close"):
             one.socket.close()
         reply = (one if second == "the same" else other).command(counter.step(2))
     assert (reply.get("code"), reply.get("errorLabels")) == (117, ["NoWritesPerformed"])
@@ -70,10 +73,52 @@ def test_each_of_equal_writes_that_overlap_in_a_session_runs_or_fails(lone):
 def test_a_retry_gets_its_reply_once_the_first_connection_has_closed(lone):
     counter = Counter()
     with connect_as("nodejs", lone) as first:
-        reply = first.command(counter.step(2))
+        assert first.command(counter.step(2) | {"update": "other"})["n"] == 1
+        reply = first.command(counter.step(3))
     with connect_as("nodejs", lone) as second:
-        assert second.command(counter.step(2))["upserted"] == reply["upserted"]
+        assert second.command(counter.step(3))["upserted"] == reply["upserted"]
     assert counter.value(lone) == 1
+
+
+def on_next_leader(members, command, driver="nodejs"):
+    member = members.followers()[0]
+    make_leader(members, member)
+    with connect_as(driver, member) as connection:
+        return connection.command(command)
+
+
+def test_each_of_two_equal_writes_runs_or_fails_across_a_change_of_leader(make_set):
+    members, counter = make_set(3), Counter()
+    first, second = (on_next_leader(members, counter.step(2)) for _ in range(2))
+    assert first["n"] == counter.value(members.leader()) == 1
+    assert (second.get("code"), second.get("errorLabels")) == (117, ["NoWritesPerformed"])
+
+
+@pytest.mark.parametrize("why", ["no skip", "a synchronous driver", "an insert with an _id"])
+def test_the_next_leader_answers_a_retry_that_can_hide_no_loss(make_set, why):
+    members, counter = make_set(3), Counter()
+    write = counter.step(1 if why == "no skip" else 2)
+    if why == "an insert with an _id":
+        document = {"_id": counter.session, "n": 1}
+        numbered = {name: write[name] for name in ("lsid", "txnNumber")}
+        write = {"insert": "counters", "documents": [document]} | numbered
+    driver = "PyMongo" if why == "a synchronous driver" else "nodejs"
+    assert [on_next_leader(members, write, driver).get("n") for _ in range(2)] == [1, 1]
+    assert counter.value(members.leader()) == 1
+
+
+@pytest.mark.parametrize("skipped", [False, True])
+def test_a_new_leader_doubts_only_a_session_that_has_skipped_a_number(make_set, skipped):
+    members, counter = make_set(3), Counter()
+    earlier = [2] if skipped else [1, 2]
+    with connect_as("nodejs", members.leader()) as connection:
+        assert all(connection.command(counter.step(number))["n"] for number in earlier)
+    leader = members.followers()[0]
+    make_leader(members, leader)
+    with connect_as("nodejs", leader) as silent, connect_as("nodejs", leader) as other:
+        codes = [each.command(counter.step(3)).get("code") for each in (silent, other)]
+    assert codes == [None, 117 if skipped else None]
+    assert counter.value(leader) == len(earlier) + 1
 
 
 def test_in_a_session_that_skipped_no_number_a_retry_needs_no_close(lone):

@@ -56,6 +56,21 @@ def test_a_killed_batch_reports_what_ran_and_is_not_sent_again(lone, ordered):
     assert changed(lone) == [1]
 
 
+@pytest.mark.parametrize("ordered", [True, False])
+def test_a_late_attempt_does_not_run_what_a_killed_one_has_denied(lone, ordered):
+    batch = {"update": "c", "updates": [increment(1), ENDLESS, increment(2)], "ordered": ordered}
+    batch |= numbered()
+    with Raw(lone) as connection:
+        connection.send(message(batch | {"$db": "test"}))
+        wait_until(lambda: changed(lone))
+        ask(lone, {"killSessions": [batch["lsid"]]}, "admin")
+        reply = connection.receive()
+    lone.client.test.c.delete_many({"_id": {"$gt": 2}})  # The endless statement would now end.
+    late = ask(lone, batch)
+    assert (late["nModified"], failures(late)) == (1, failures(reply))
+    assert changed(lone) == [1]
+
+
 def test_a_batch_past_its_time_limit_reports_what_ran(lone):
     for limit in LIMITS_MS:
         reply = ask(lone, {"update": "c", "updates": [increment(1), ENDLESS], "maxTimeMS": limit})

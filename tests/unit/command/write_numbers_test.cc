@@ -58,6 +58,22 @@ TEST_F(WriteNumbersTest, OnlyTheHolderReleasesANumber) {
   EXPECT_EQ(numbers_.Claim({7, 2, one_}, now_), kShared);
 }
 
+TEST_F(WriteNumbersTest, ANumberIsUnansweredOnlyIfEveryAttemptWas) {
+  const auto attempt = [&](bool answered) {
+    const auto link = std::make_shared<WriteNumbers::Link>();
+    link->requests = 1;
+    const WriteNumbers::Verdict verdict = numbers_.Claim({7, 2, link}, now_);
+    link->answered = answered ? 1 : 0;
+    link->open = false;
+    return verdict;
+  };
+  EXPECT_EQ(attempt(false), kAdmitted);
+  EXPECT_EQ(attempt(false), kUnanswered);
+  EXPECT_EQ(attempt(true), kUnanswered);
+  EXPECT_EQ(attempt(false), kAdmitted);
+  EXPECT_EQ(attempt(false), kAdmitted);
+}
+
 TEST_F(WriteNumbersTest, OnlySilentSessionsAreForgotten) {
   numbers_.Claim({0, 2, one_}, now_);
   numbers_.Claim({1, 2, one_}, now_);
