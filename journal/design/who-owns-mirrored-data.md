@@ -33,5 +33,8 @@ Their blocks on Underway have the epoch 0, which counts as sealed. On MongoDB a 
 
 ## What was checked
 
-`test_random_commands.py` runs random commands on three real sets, with kills, late requests and lifts by hand. It passed 20 seeds of 25 steps. A review had
-proposed a pure function and a simulator instead, which would try far more sequences, and sets that go back in time. That was not built. The longer pause was not timed.
+`test_random_commands.py` runs random commands on three real sets, with kills, late requests and lifts by hand. It passed 20 seeds of 25 steps. It is
+weak: release 0.6.0 failed only one seed of eight. A review had proposed a pure function and a simulator instead, which would try far more sequences, and sets that go back in time. That was not built. The longer pause was not timed.
+
+The first check's load was run again for four minutes each between MongoDB and Underway, two Underway sets and two MongoDB sets. Under kills, freezes and
+step-downs, all 48 finishes left equal sides and one writer.

@@ -133,7 +133,7 @@ class Operator:
         self.check()
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("MIRROR_SEEDS", "2"))))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("MIRROR_SEEDS", "8"))))
 def test_no_sequence_of_commands_loses_live_data_or_adds_a_writer(make_set, make_mirror, seed):
     sets = [make_set(1, kind=MongoSet) if seed % 2 else make_set(1, name="a")]
     for name in "bc":
