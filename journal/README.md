@@ -17,6 +17,8 @@ The lists below say what each design note decided.
 - [Handing over without an error](design/handover.md): A leader tells drivers first, and goes on taking writes until they stop.
 - [Who leads](design/who-leads.md): One ranking moves the lead, and a bridge masks a partial partition.
 - [Quick failover](design/quick-failover.md): Followers stand at once, in a line that the leader has named.
+- [Restoring to a time after the clocks went back](design/clock-setbacks.md): Entries record the true time while stamps stand still, and a restore refuses a time that came twice.
+- [One judge for every change of members](design/judging-changes-of-members.md): One function refuses a change that would leave no working, connected majority with a member that can lead.
 
 ## Storage
 
@@ -29,6 +31,8 @@ The lists below say what each design note decided.
 - [Column files](design/column-files.md): Each table has a file of columns beside it, and a scan of that file gives documents cut down to the paths that it needs.
 - [One collection for each firm](design/many-collections.md): The catalog is made of persistent maps and stored in parts, so a change does not pay for every collection.
 - [Debian's RocksDB or the newest](design/rocksdb-version.md): Debian's stays, since the newest gained nothing that showed through the noise.
+- [One sweeper for all dead data](design/dead-data.md): One sweeper estimates dead bytes and frees them by the disk's pressure, and snapshots end only if they keep a disk full.
+- [Room is checked by bytes](design/room-by-bytes.md): The leader checks a write's size against a majority's room, and apply asks before each step.
 
 ## Writes and transactions
 
@@ -52,6 +56,7 @@ The lists below say what each design note decided.
 - [Counting shapes of query](design/query-shapes.md): Shapes are counted for each plan, from its parsed filter.
 - [Sums that do not depend on the scan](design/exact-sums.md): Sums are exact and rounded once, so the order of documents cannot change them.
 - [Comparing answers with MongoDB's](design/differential-testing.md): Each documented difference has a rule, and any other difference fails the run.
+- [Bounding the work of collation without changing a key](design/pricing-collation.md): Strings are priced in linear time, and only those who may still say no refuse, so no key changes.
 
 ## Index builds
 
@@ -62,6 +67,7 @@ The lists below say what each design note decided.
 - [Building an index from columns](design/building-from-columns.md): A build makes keys from plain column values, and packs them for sorting.
 - [Telling histories apart](design/history-id.md): Each term has a random id, which the store saves with its position, and a pure function decides a start.
 - [Replacing an index](design/index-replacement.md): The catalog keeps the old index as retired until every voter has its successor.
+- [A rate limit pays for the work that a phase found](design/limits-and-traffic.md): Writes that arrive during a phase do not count against its limit.
 
 ## Migrations
 
@@ -95,11 +101,14 @@ The lists below say what each design note decided.
 - [Hot documents in transactions](design/hot-counters.md): Why a lock is held until the commit is known.
 - [Updates of large documents](design/large-updates.md): Their blocks are reused, and their copies remain.
 - [Pushing back](design/overload.md): A queue is limited to what its measured rate clears in the delay allowed.
+- [A getMore that may be short or long](design/long-turns.md): A `getMore` begins as short, and waits in place for a turn once it proves long.
 
 ## Moving data
 
 - [A mirror reads again what has changed](design/mirror.md): Events only say what to look at, so copying, following, comparing and recovering are one mechanism.
 - [Pipelines that write](design/out-and-merge.md): `$out` ends in a rename, and `$merge` is a transaction, or one for each batch.
+- [What a mirror may believe about its two sets](design/mirror-witnesses.md): A count in both sets, checked on each new connection, tells a mirror that a set has gone back in time.
+- [Each set records why it refuses a mirror's data](design/who-owns-mirrored-data.md): That record changes only by compare-and-set, and MongoDB keeps a list of holds.
 
 ## Security
 
