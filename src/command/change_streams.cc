@@ -141,6 +141,24 @@ class Loan {
   int64_t id_;
 };
 
+// Counts a batch among the connections' buffers until its reply is one of them.
+class BatchCharge {
+ public:
+  explicit BatchCharge(const wire::SharedState& buffers) : buffers_(buffers) {}
+  ~BatchCharge() { buffers_.buffered_bytes -= bytes_; }
+  BatchCharge(const BatchCharge&) = delete;
+  BatchCharge& operator=(const BatchCharge&) = delete;
+
+  void Add(size_t bytes) {
+    bytes_ += static_cast<int64_t>(bytes);
+    buffers_.buffered_bytes += static_cast<int64_t>(bytes);
+  }
+
+ private:
+  const wire::SharedState& buffers_;
+  int64_t bytes_ = 0;
+};
+
 // `id` is 0 for the first batch.
 void ReplyWithBatch(Call& call, int64_t id, const std::shared_ptr<Cursor>& cursor, int64_t most,
                     Clock::duration wait) {
@@ -148,7 +166,10 @@ void ReplyWithBatch(Call& call, int64_t id, const std::shared_ptr<Cursor>& curso
   for (const auto& [level, database] : cursor->rights) call.Require(level, database);
   const auto fetch = std::make_shared<watch::Streams::Fetch>(
       watch::Streams::Fetch{cursor->changes, &call.op(), call.started() + wait, {most}});
-  fetch->done = call.AwaitSuccess([id, cursor, loan, fetch](Call& call) {
+  const wire::SharedState& buffers = call.service().server().shared();
+  fetch->lacks_room = [&buffers] { return buffers.OverBudget(); };
+  const auto charge = std::make_shared<BatchCharge>(buffers);
+  const Done answer = call.AwaitSuccess([id, cursor, loan, fetch, charge](Call& call) {
     watch::Batch& batch = fetch->batch;
     call.Reauthorize();  // The events may be from after a right was taken away.
     if (id != 0 && batch.count == 0 && !call.service().topology().Current()->advertised()) {
@@ -163,6 +184,10 @@ void ReplyWithBatch(Call& call, int64_t id, const std::shared_ptr<Cursor>& curso
     reply.Add("id", batch.last ? 0 : loan->GiveBack(cursor)).Add("ns", cursor->ns).Close();
     call.set_position(std::max(batch.token.position, call.member().replica().applied()));
   });
+  fetch->done = [answer, charge, &batch = fetch->batch](std::optional<Error> error) {
+    charge->Add(batch.events.size());
+    answer(std::move(error));
+  };
   call.op().SetInline(false);
   call.service().streams().Run(fetch);
 }

@@ -1,6 +1,7 @@
 #include "event/decoder.h"
 
 #include <algorithm>
+#include <array>
 
 #include "effect/patch.h"
 
@@ -8,6 +9,8 @@ namespace underway::event {
 namespace {
 
 using Verb = effect::Details::Verb;
+
+constexpr size_t kLeastSharedBytes = 16 << 10;
 
 void RequireFit(bool fits) {
   if (!fits) Fail(Code::kDataCorruptionDetected, "the pieces of a large change do not fit");
@@ -22,36 +25,37 @@ effect::Details DetailsOf(const effect::Write& write) {
 
 }  // namespace
 
-Decoder::Decoder(Position position, std::string_view payload)
-    : position_(position), entry_(effect::Decode(payload, effect::Superseded::kKept)) {
+Decoder::Decoder(Position position, std::string_view payload, const Owner& owner,
+                 SharedEntries* shared)
+    : position_(position),
+      shared_(shared),
+      entry_(Decode(position, std::array{std::pair(payload, owner)})) {
   const std::optional<Stamp> stamp = effect::StampOf(payload);
   if (!stamp) {
     Fail(Code::kChangeStreamHistoryLost, "the history before the upgrade to 0.6.0 has no events");
   }
   event_.cluster_time = stamp->ClusterTime(position);
   event_.wall_ms = stamp->wall_ms;
-  if (auto* transaction = std::get_if<effect::Transaction>(&entry_.body)) {
+  if (const auto* transaction = std::get_if<effect::Transaction>(&entry_->entry.body)) {
     own_ = transaction->parts;
     event_.session = transaction->session;
     event_.txn_number = transaction->number;
-  } else if (auto* writes = std::get_if<effect::Writes>(&entry_.body)) {
+  } else if (const auto* writes = std::get_if<effect::Writes>(&entry_->entry.body)) {
     own_ = {writes, 1};
     pieces_left_ = writes->pieces;
     wanted_ = writes->first_piece;
-    std::ranges::sort(writes->all_withdrawn);
   }
 }
 
 const Event* Decoder::Next() {
-  if (event_.number < entry_.outcome.size()) {
-    event_.notice = &entry_.outcome[event_.number++];
+  if (event_.number < entry_->entry.outcome.size()) {
+    event_.notice = &entry_->entry.outcome[event_.number++];
     event_.ns = event_.notice->ns;
     event_.collection = event_.notice->collection;
     return &event_;
   }
-  while (!writes_.empty() || NextWrites()) {
-    const effect::Write& write = writes_.front();
-    writes_ = writes_.subspan(1);
+  while (next_write_ < writes_.size() || NextWrites()) {
+    const effect::Write& write = writes_[next_write_++];
     if (part_ && std::ranges::binary_search(own_.front().all_withdrawn, piece_writes_++)) continue;
     Describe(write);
     ++event_.number;
@@ -60,8 +64,39 @@ const Event* Decoder::Next() {
   return nullptr;
 }
 
+void Decoder::TakeBack() {
+  --event_.number;
+  if (event_.notice != nullptr) return;
+  --next_write_;
+  if (part_) --piece_writes_;
+}
+
+size_t Decoder::bytes() const {
+  size_t bytes = patched_.size() + entry_->memory.bytes() / entry_.use_count();
+  if (part_) bytes += part_->memory.bytes() / part_.use_count();
+  for (const auto& [piece, owner] : pieces_)
+    bytes += piece.size() / std::max(owner.use_count(), 1L);
+  return bytes;
+}
+
+SharedEntries::Pointer Decoder::Decode(Position last,
+                                       std::span<const Pieces::value_type> pieces) const {
+  size_t bytes = 0;
+  for (const auto& [piece, owner] : pieces) bytes += piece.size();
+  const auto decode = [&]() -> SharedEntries::Pointer {
+    if (pieces.size() == 1)
+      return std::make_shared<DecodedEntry>(pieces[0].first, pieces[0].second);
+    const auto joined = std::make_shared<std::string>();
+    joined->reserve(bytes);
+    for (const auto& [piece, owner] : pieces) *joined += piece;
+    return std::make_shared<DecodedEntry>(*joined, joined);
+  };
+  return shared_ != nullptr && bytes >= kLeastSharedBytes ? shared_->Get(last, decode) : decode();
+}
+
 bool Decoder::NextWrites() {
-  if (part_) part_bytes_.clear();
+  writes_ = {};
+  next_write_ = 0;
   part_.reset();
   for (; pieces_left_ == 0 && writes_.empty() && !own_.empty(); own_ = own_.subspan(1)) {
     writes_ = own_.front().writes;
@@ -86,7 +121,7 @@ void Decoder::Describe(const effect::Write& write) {
   }
 }
 
-void Decoder::Supply(std::string_view payload) {
+void Decoder::Supply(std::string_view payload, Owner owner) {
   CHECK(pieces_left_ != 0 && !part_);
   RequireFit(wanted_ < position_);
   ++wanted_;
@@ -96,10 +131,10 @@ void Decoder::Supply(std::string_view payload) {
   if (piece == nullptr) return;
   const effect::Writes& commit = own_.front();
   RequireFit(piece->number == commit.pieces - pieces_left_--);
-  part_bytes_ += piece->bytes;
+  pieces_.emplace_back(piece->bytes, std::move(owner));
   if (piece->bytes_to_come != 0) return;
-  part_ = effect::Decode(part_bytes_, effect::Superseded::kKept);
-  const auto* part = std::get_if<effect::Writes>(&part_->body);
+  part_ = Decode(wanted_ - 1, std::exchange(pieces_, {}));
+  const auto* part = std::get_if<effect::Writes>(&part_->entry.body);
   RequireFit(part != nullptr);
   writes_ = part->writes;
   event_.ns = commit.ns;

@@ -8,49 +8,64 @@
 
 #include <span>
 #include <string>
+#include <vector>
 
 #include "event/event.h"
+#include "event/shared_entries.h"
 
 namespace underway::event {
 
 class Decoder {
  public:
-  // Borrows `payload`. Throws kChangeStreamHistoryLost for an entry from before set version 7.
-  Decoder(Position position, std::string_view payload);
+  using Owner = std::shared_ptr<const void>;
+
+  // Borrows each payload, which its owner keeps if it has one. Throws kChangeStreamHistoryLost for
+  // an entry from before set version 7.
+  Decoder(Position position, std::string_view payload, const Owner& owner = nullptr,
+          SharedEntries* shared = nullptr);
   Decoder(const Decoder&) = delete;
   Decoder& operator=(const Decoder&) = delete;
 
   // Valid until the next call. Null at the end, or while an entry is wanted.
   const Event* Next();
+  // Next gives the last event again.
+  void TakeBack();
+  // Frees what only the last event needed.
+  void ReleaseEvent() { std::string().swap(patched_); }
 
   // Once Next has given null: the earlier entry that it needs, or 0 at the end.
   Position wanted() const { return pieces_left_ != 0 ? wanted_ : Position(0); }
   // `payload` is that entry's, or empty if it is one of consensus.
-  void Supply(std::string_view payload);
+  void Supply(std::string_view payload, Owner owner = nullptr);
 
   bool has_pieces() const { return wanted_ != 0; }
   // Before the first call of Next.
   std::string_view ns_of_pieces() const { return own_.front().ns; }
 
-  // Of the memory that it holds.
-  size_t bytes() const { return part_bytes_.size() + patched_.size(); }
+  // Of the memory that it holds, with its share of what others hold too.
+  size_t bytes() const;
 
  private:
+  using Pieces = std::vector<std::pair<std::string_view, Owner>>;
+
+  SharedEntries::Pointer Decode(Position last, std::span<const Pieces::value_type> pieces) const;
   bool NextWrites();
   void Describe(const effect::Write& write);
 
   const Position position_;
-  effect::Entry entry_;
-  std::span<effect::Writes> own_;  // The entry's, that are still to come.
+  SharedEntries* const shared_;
+  const SharedEntries::Pointer entry_;
+  std::span<const effect::Writes> own_;  // The entry's, that are still to come.
   std::span<const effect::Write> writes_;
+  size_t next_write_ = 0;
   Event event_;
   std::string patched_;
 
   Position wanted_ = 0;
   uint64_t pieces_left_ = 0;
-  uint64_t piece_writes_ = 0;  // Seen so far, with the withdrawn ones.
-  std::string part_bytes_;
-  std::optional<effect::Entry> part_;  // Once those are whole. `writes_` are then its own.
+  uint64_t piece_writes_ = 0;    // Seen so far, with the withdrawn ones.
+  Pieces pieces_;                // Of the next part.
+  SharedEntries::Pointer part_;  // Once those are whole. `writes_` are then its own.
 };
 
 }  // namespace underway::event

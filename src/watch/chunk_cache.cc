@@ -41,8 +41,14 @@ bool ChunkCache::OnApplied(std::span<const Committed> entries) {
 void ChunkCache::OnStoreReplaced() {
   const std::lock_guard lock(mutex_);
   ++generation_;
+  shared_entries_ = std::make_shared<event::SharedEntries>();
   applied_ = 0;
   Clear();
+}
+
+std::shared_ptr<event::SharedEntries> ChunkCache::shared_entries() {
+  const std::lock_guard lock(mutex_);
+  return shared_entries_;
 }
 
 bool ChunkCache::Reached(Position position) const {

@@ -12,6 +12,7 @@
 #include <span>
 
 #include "base/committed.h"
+#include "event/shared_entries.h"
 #include "watch/chunk.h"
 
 namespace underway::replica {
@@ -32,6 +33,8 @@ class ChunkCache {
   void OnStoreReplaced();
   // Changes when the store is replaced, perhaps by one of another history.
   uint64_t generation() const { return generation_; }
+  // Of the present generation.
+  std::shared_ptr<event::SharedEntries> shared_entries();
 
   // Whether the entry is applied.
   bool Reached(Position position) const;
@@ -54,6 +57,7 @@ class ChunkCache {
 
   std::mutex mutex_;
   size_t streams_ = 0;
+  std::shared_ptr<event::SharedEntries> shared_entries_ = std::make_shared<event::SharedEntries>();
   std::shared_ptr<Chunk> newest_;  // Still growing, and not yet shared.
   Chunks by_use_;                  // The longest unused is first.
   std::map<Position, Chunks::iterator> by_end_;

@@ -10,6 +10,7 @@ namespace {
 constexpr auto kTurn = std::chrono::milliseconds(5);
 // A network thread copies a batch, so it is kept well below the largest reply.
 constexpr size_t kBatchBytes = 4 << 20;
+constexpr size_t kLeanBatchBytes = 16 << 10;
 // A smaller entry is decoded again for the next batch, so that a slow client holds no chunk.
 constexpr size_t kLeastHeldEntryBytes = 64 << 10;
 constexpr size_t kBytesPerTick = 8 << 10;
@@ -80,7 +81,7 @@ bool Stream::Fill(Batch& batch, Operation& op) {
   batch.token.history_id = SnapshotWith(batch.token.position).HistoryIdAt(batch.token.position);
   batch.last = invalidated_ && ready_.empty();
   snapshot_.reset();
-  if (!decoder_) chunk_.reset();
+  decoder_ ? decoder_->ReleaseEvent() : chunk_.reset();
   CheckHistory();  // Last, since a copy of another store may have come meanwhile.
   if (error_ && batch.count == 0) throw Error(*error_);
   return more;
@@ -95,7 +96,12 @@ bool Stream::Read(Batch& batch, Operation& op) {
       continue;
     }
     const auto& [token, event] = ready_.front();
-    if (batch.count > 0 && batch.events.size() + event.bytes().size() > kBatchBytes) break;
+    const size_t bytes = batch.events.size() + event.bytes().size();
+    batch.awaits_room = batch.lean && bytes > kLeanBatchBytes;
+    if (batch.awaits_room || (batch.count > 0 && bytes > kBatchBytes)) {
+      TakeBackEvent();
+      return !batch.awaits_room;
+    }
     op.Tick(static_cast<int64_t>(event.bytes().size() / kBytesPerTick));
     batch.events.Push(event.view());
     batch.token = token_ = token;
@@ -105,20 +111,28 @@ bool Stream::Read(Batch& batch, Operation& op) {
   return true;
 }
 
+// A large event is made again, and not held. But the fragments of one must come from one lookup.
+void Stream::TakeBackEvent() {
+  const auto& [token, event] = ready_.front();
+  if (event.bytes().size() <= kLeanBatchBytes || SameEvent(token, token_) || invalidated_) return;
+  ready_.clear();
+  decoder_->TakeBack();
+}
+
 // Takes one event, one entry or one run of entries that are of no interest.
 bool Stream::Step() {
   if (!decoder_) {
     if (!chunk_ || !chunk_->Holds(next_)) chunk_ = cache_->Load(next_);
     if (!chunk_) return false;
     if (!SkipWithin(*chunk_)) return true;
-    decoder_.emplace(next_, chunk_->Payload(next_));
+    decoder_.emplace(next_, chunk_->Payload(next_), chunk_, shared_entries_.get());
   }
   if (const event::Event* event = decoder_->Next()) {
     Take(*event);
   } else if (const Position wanted = decoder_->wanted(); wanted != 0) {
     const std::shared_ptr<const Chunk> earlier = cache_->Load(wanted);
     if (!earlier) return false;
-    decoder_->Supply(earlier->Payload(wanted));
+    decoder_->Supply(earlier->Payload(wanted), earlier);
   } else {
     decoder_.reset();
     Pass({effect::StampOf(chunk_->Payload(next_))->ClusterTime(next_), next_});
@@ -233,7 +247,7 @@ size_t Stream::Park() {
     chunk_.reset();
   }
   size_t bytes = spec_.pipeline.bytes().size() + spec_.let.bytes().size();
-  if (decoder_) bytes += chunk_->bytes() + decoder_->bytes();
+  if (decoder_) bytes += chunk_->bytes() / chunk_.use_count() + decoder_->bytes();
   for (const auto& [token, event] : ready_) bytes += event.bytes().size();
   return bytes;
 }

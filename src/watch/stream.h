@@ -30,7 +30,9 @@ struct Spec {
 };
 
 struct Batch {
-  int64_t most = 0;  // Events.
+  int64_t most = 0;          // Events.
+  bool lean = false;         // The member has no room for a large reply.
+  bool awaits_room = false;  // The next event is too large for a lean batch.
   int64_t count = 0;
   bson::Builder events;  // An array.
   Token token;           // To resume after them.
@@ -58,6 +60,7 @@ class Stream {
   void Start();
   void CheckHistory() const;
   bool Read(Batch& batch, Operation& op);
+  void TakeBackEvent();
   bool Step();
   bool SkipWithin(const Chunk& chunk);
   void Pass(const Token& token);
@@ -69,6 +72,7 @@ class Stream {
   member::Member& member_;
   const std::shared_ptr<ChunkCache> cache_;
   const uint64_t generation_;
+  const std::shared_ptr<event::SharedEntries> shared_entries_ = cache_->shared_entries();
   const Spec spec_;
   expr::Variables variables_;
   std::optional<Stages> stages_;  // Once it has started.

@@ -55,6 +55,8 @@ void Streams::Fill(const std::shared_ptr<Fetch>& fetch) {
     if (stopping_) Fail(Code::kShutdownInProgress, "the member is shutting down");
     fetch->op->Check();
     const Operation::Scope scope(*fetch->op);
+    fetch->batch.lean = fetch->lacks_room();
+    fetch->batch.awaits_room = false;
     more = fetch->stream->Fill(fetch->batch, *fetch->op);
   } catch (const Error& error) {
     return end(error);
@@ -98,7 +100,8 @@ void Streams::Watch() {
 }
 
 bool Streams::IsDue(Fetch& fetch, Clock::time_point now) const try {
-  return stopping_ || now >= fetch.until || fetch.op->killed() || fetch.stream->HasWork();
+  if (stopping_ || now >= fetch.until || fetch.op->killed()) return true;
+  return fetch.batch.awaits_room ? !fetch.lacks_room() : fetch.stream->HasWork();
 } catch (const Error&) {
   return true;  // Fill meets it again.
 }

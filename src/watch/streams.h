@@ -20,7 +20,8 @@ class Streams {
     Operation* op = nullptr;  // Must last until `done` is called.
     Deadline until;           // Then the batch may be empty.
     Batch batch;
-    Done done;  // Called on any thread.
+    std::function<bool()> lacks_room;  // For a large reply. Called on any thread.
+    Done done;                         // Called on any thread.
   };
 
   explicit Streams(member::Member& member);

@@ -80,7 +80,7 @@ struct SharedState {
   // How long a client may stall: before its first bytes, within a message, or taking a reply.
   Clock::duration patience = std::chrono::seconds(60);
 
-  std::atomic<int64_t> buffered_bytes = 0;
+  mutable std::atomic<int64_t> buffered_bytes = 0;  // A reply on its way to a buffer counts too.
   std::atomic<Clock::time_point> dropping_until{};  // At the rate allowed.
   mutable Newcomers newcomers;
 };

@@ -1,0 +1,10 @@
+# KB1231: one write took gigabytes on a member with many streams
+
+An independent, model-run check of 0.6.0 found it. With 300 streams, a transaction of 2 MiB or a document of 8 MiB took about 3 GiB, or ended the streams.
+
+Each stream decoded the entry and joined its pieces for itself, was charged the whole of a shared chunk, and made its reply whatever the buffers held.
+
+Streams now share one decoded copy of each entry or part of 16 KiB or more. It is charged once, and a waiting cursor counts its share. A batch counts against `--buffer-mb` from when it is made. While that is spent, batches hold 16 KiB, and a larger
+event is taken back and waits. Failing it as an overload was rejected, since drivers resume only once. `test_many_streams.py` shows both.
+
+Each filtered stream still reads every event of a large statement for itself, which costs only time.

@@ -1,0 +1,46 @@
+"""One write costs a member little more with many streams than with one."""
+
+import contextlib
+import socket
+import struct
+
+import bson
+
+
+def open_stream(shop, session):
+    pipeline = [{"$changeStream": {}}]
+    return shop.command("aggregate", "c", pipeline=pipeline, cursor={}, session=session)["cursor"]
+
+
+def test_streams_in_the_middle_of_one_transaction_share_it(make_set):
+    shop = make_set(1).client.shop
+    shop.create_collection("c")
+    streams = [shop.c.watch(batch_size=1) for _ in range(200)]
+    with shop.client.start_session() as session, session.start_transaction():
+        shop.c.insert_many(({"_id": n, "b": bytes(10_000)} for n in range(1400)), session=session)
+    for number in range(2):
+        assert [stream.next()["documentKey"]["_id"] for stream in streams] == [number] * 200
+    for stream in streams:
+        stream.close()
+
+
+def test_large_events_wait_while_unread_replies_fill_the_buffers(make_set):
+    members = make_set(1, flags=["--buffer-mb", 64])
+    shop = members.client.shop
+    session = members.client.start_session()
+    cursors = [open_stream(shop, session)["id"] for _ in range(40)]
+    patient = shop.c.watch(max_await_time_ms=100)
+    shop.c.insert_many({"_id": n, "b": bytes(12 << 20)} for n in range(2))
+    with contextlib.ExitStack() as stack:
+        address = ("127.0.0.1", members.members[0].port)
+        links = [stack.enter_context(socket.create_connection(address)) for _ in cursors]
+        for link, cursor in zip(links, cursors, strict=True):
+            more = {"getMore": cursor, "collection": "c", "lsid": session.session_id}
+            body = bson.encode(more | {"maxTimeMS": 500, "$db": "shop"})
+            link.sendall(struct.pack("<iiiiIB", 21 + len(body), 1, 0, 2013, 0, 0) + body)
+        sizes = [struct.unpack("<i", link.recv(4, socket.MSG_WAITALL))[0] for link in links]
+        assert 12 << 20 < sum(sizes) < 200 << 20
+        first = patient.try_next()
+    events = [first or patient.next(), patient.next()]
+    assert [event["documentKey"]["_id"] for event in events] == [0, 1]
+    patient.close()
