@@ -2,8 +2,12 @@
 
 An independent, model-run check of 0.6.0 found it. `finish` passed without them.
 
-**Cause.** After that refusal MongoDB lists none of the database's views until it restarts.
+**Cause.** After that refusal MongoDB still stores the database's views, but neither lists nor serves them until it reloads them, as at a restart.
 
-**Fix.** If a database has `system.views` and lists no view, the mirror reads that collection.
+**Fix.** The mirror reads `system.views` too, which is one more request for each database that has it. In a target it first creates each forgotten view of its
+own again.
+
+The first version read that collection only if no view was listed, and did not create any again. A load then ended with two views that only the target listed. A
+trial showed that MongoDB can list a new view beside forgotten ones, and that it acknowledges the drop of a forgotten view without dropping it.
 
 **Test.** `test_a_drop_of_a_database_that_mongodb_refuses_leaves_its_views` in `tests/e2e/mirrors/test_outdated_knowledge.py`.

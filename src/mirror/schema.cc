@@ -44,7 +44,7 @@ bool IsBuilding(Link& link, const Namespace& ns) {
   return building;
 }
 
-// After a dropDatabase that its block refused, MongoDB lists no views until it restarts.
+// After a dropDatabase that its block refused, MongoDB forgets its views until it reloads them.
 void AddStoredViews(Link& link, const std::string& database, const Scope& scope, Listing& listing) {
   link.ForEach(database, Command("find", "system.views").Finish(), [&](bson::View view) {
     const std::string ns(ToString(Field(view, "_id")));
@@ -52,7 +52,8 @@ void AddStoredViews(Link& link, const std::string& database, const Scope& scope,
     for (const bson::Element& option : view) {
       if (option.name != "_id") options.Add(option);
     }
-    if (scope.Covers(ns)) listing.try_emplace(ns, "", true, options.Finish());
+    if (scope.Covers(ns))
+      listing.try_emplace(ns, "", true, options.Finish(), /*is_forgotten=*/true);
   });
 }
 
@@ -82,7 +83,10 @@ class Matcher {
       }
       CheckKind(ns, original);
     }
-    if (scope_.where.empty()) ClaimNames(known);
+    if (scope_.where.empty()) {
+      ClaimNames(known);
+      RecallViews();
+    }
     KeepOrDrop(known);
     if (scope_.where.empty()) {
       DropStrays();
@@ -128,6 +132,14 @@ class Matcher {
     absl::Cleanup undo = [&] { names_ = std::move(names); };
     hooks_.save_names();
     std::move(undo).Cancel();
+  }
+
+  // MongoDB ignores the drop of a view that it has forgotten, but lets it be created again.
+  void RecallViews() {
+    for (const auto& [ns, copy] : copies_) {
+      if (copy.is_forgotten && names_.contains(ns))
+        Create(target_, Namespace::Parse(ns), copy.options);
+    }
   }
 
   void RequireEmpty(const std::string& ns, const Listed& copy) {
@@ -259,11 +271,10 @@ Listing List(Link& link, const Scope& scope) {
   Listing listing;
   for (const std::string& database : databases) {
     if (!scope.Covers(database)) continue;
-    bool stores_views = false, lists_views = false;
+    bool stores_views = false;
     link.ForEach(database, Command("listCollections", 1).Finish(), [&](bson::View entry) {
       const std::string_view name = ToString(Field(entry, "name"));
       stores_views |= name == "system.views" && !link.set().is_underway;
-      lists_views |= ToString(Field(entry, "type")) != "collection";
       const std::string ns = fmt::format("{}.{}", database, name);
       if (!scope.Covers(ns) || name == "system.views" || name == "system.profile" ||
           name.starts_with("system.buckets.")) {
@@ -273,7 +284,7 @@ Listing List(Link& link, const Scope& scope) {
       listing[ns] = {Hex(uuid.value_or("")), ToString(Field(entry, "type")) == "view",
                      bson::Document(ToDocument(Field(entry, "options")))};
     });
-    if (stores_views && !lists_views) AddStoredViews(link, database, scope, listing);
+    if (stores_views) AddStoredViews(link, database, scope, listing);
   }
   return listing;
 }

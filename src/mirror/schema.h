@@ -19,6 +19,7 @@ struct Listed {
   std::string uuid;  // In hexadecimal. A view has none.
   bool is_view = false;
   bson::Document options;
+  bool is_forgotten = false;  // A view that MongoDB stores, but neither lists nor serves.
 };
 using Listing = std::map<std::string, Listed>;  // By namespace.
 

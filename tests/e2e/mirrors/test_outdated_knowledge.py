@@ -186,6 +186,7 @@ def test_a_drop_of_a_database_that_mongodb_refuses_leaves_its_views(make_set, ma
     shop, tried = source.client.shop, threading.Event()
     shop.c.insert_one({})
     shop.create_collection("view", viewOn="c", collation={"locale": "fr"})
+    shop.create_collection("dropped", viewOn="c")
 
     def before(command):
         blocks = source.client.config.user_writes_critical_sections
@@ -196,7 +197,11 @@ def test_a_drop_of_a_database_that_mongodb_refuses_leaves_its_views(make_set, ma
     with watched_mirror(make_mirror, source, target, before) as mirror:
         mirror.finish()
     assert tried.is_set()
-    assert sorted(target.client.shop.list_collection_names()) == ["c", "view"]
+    assert sorted(target.client.shop.list_collection_names()) == ["c", "dropped", "view"]
+    target.client.shop.dropped.drop()
+    make_mirror(target, source).start().following().finish()
+    assert [each["_id"] for each in shop["system.views"].find()] == ["shop.view"]
+    assert shop.view.find_one()
 
 
 def test_a_step_of_runs_clock_does_not_stall_the_finish(
