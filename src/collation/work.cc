@@ -29,7 +29,7 @@ size_t Work(std::string_view text) {
   size_t run = 0;
   for (size_t at = 0; at < text.size();) {
     UChar32 point = 0;
-    U8_NEXT(bytes, at, text.size(), point);
+    U8_NEXT(bytes, at, text.size(), point);  // NOLINT(bugprone-inc-dec-in-conditions)
     run = IsMark(point) ? run + 1 : 0;
     if (run > kFreeMarks) of_marks += run - kFreeMarks;
   }
