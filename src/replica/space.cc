@@ -26,6 +26,11 @@ bool SetIsFull(std::span<const MemberStatus> members) {
   return any_short && roomy < raft::MajorityOf(voters);
 }
 
+bool IsWorthAStandstill(const MemberStatus& receiver) {
+  return !receiver.learner && receiver.state != State::kSecondary &&
+         receiver.state != State::kPrimary;
+}
+
 Room RoomOfMajority(std::span<const MemberStatus> members, const Room& assumed) {
   const size_t majority = raft::MajorityOf(std::ranges::count(members, true, &MemberStatus::voter));
   Room room;

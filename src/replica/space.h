@@ -15,6 +15,10 @@ namespace underway::replica {
 // They are refused too while a copy could not end otherwise, for want of room on its donor.
 bool SetIsFull(std::span<const MemberStatus> members);
 
+// Whether the set may refuse writes so that its copy ends. One that is meant to have no vote must
+// hold up nothing.
+bool IsWorthAStandstill(const MemberStatus& receiver);
+
 // What a majority of the voters can take. One that does not say is taken to have `assumed`. There
 // is no limit while no majority is in reach, since nothing commits then.
 Room RoomOfMajority(std::span<const MemberStatus> members, const Room& assumed);

@@ -10,6 +10,10 @@
 namespace underway::write {
 namespace {
 
+Error HasEnded(int64_t id) {
+  return {Code::kIllegalOperation, fmt::format("job {} has ended", id)};
+}
+
 // Drivers show the counts of a statement that failed only if the error itself holds them.
 Error WithCounts(const Error& error, const StatementProgress& progress) {
   bson::Builder details;
@@ -63,7 +67,7 @@ void StatementJobs::Start(Term term, catalog::CollectionId collection, const Req
   Stop(client);  // In case it was killed before it was listed.
   job->Start([this, entry, done = std::move(done)](const auto& error, const auto& progress,
                                                    Position position) {
-    Remove(entry, error);
+    Remove(entry, error, progress);
     done(ToOutcome(error, progress, position));
   });
 }
@@ -129,7 +133,7 @@ void StatementJobs::Control(const catalog::ControlJob& control, Done done) {
 
 Error StatementJobs::NotRunning(Term term, int64_t id) const {
   if (term == 0 || resumed_ != term) return NotPrimaryError();
-  return {Code::kIllegalOperation, fmt::format("job {} has ended", id)};
+  return HasEnded(id);
 }
 
 void StatementJobs::OnTermChange() {
@@ -170,17 +174,21 @@ void StatementJobs::Resume(Term term) {
     resumed_ = term;
   }
   for (const Entries::iterator entry : resumed) {
-    entry->job->Start(
-        [this, entry](const auto& error, const auto&, Position) { Remove(entry, error); });
+    entry->job->Start([this, entry](const auto& error, const auto& progress, Position) {
+      Remove(entry, error, progress);
+    });
   }
 }
 
-void StatementJobs::Remove(Entries::iterator entry, const std::optional<Error>& error) {
+void StatementJobs::Remove(Entries::iterator entry, const std::optional<Error>& error,
+                           const StatementProgress& progress) {
   std::unique_lock lock(mutex_);
   const Entry removed = std::move(*entry);
   entries_.erase(entry);
   lock.unlock();
-  for (const Done& waiter : removed.waiters) waiter(error);
+  // An abort comes too late for a job that has logged its last entry.
+  for (const Done& waiter : removed.waiters)
+    waiter(error || progress.error ? error : HasEnded(progress.id));
 }
 
 StatementJobs::Entries::iterator StatementJobs::Find(Term term, int64_t id) {

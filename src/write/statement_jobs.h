@@ -23,6 +23,7 @@ namespace underway::write {
 struct Basis;
 struct Services;
 class StatementJob;
+struct StatementProgress;
 
 class StatementJobs {
  public:
@@ -64,7 +65,8 @@ class StatementJobs {
   using Entries = std::list<Entry>;
 
   void Resume(Term term);
-  void Remove(Entries::iterator entry, const std::optional<Error>& error);
+  void Remove(Entries::iterator entry, const std::optional<Error>& error,
+              const StatementProgress& progress);
   Entries::iterator Find(Term term, int64_t id);
   Error NotRunning(Term term, int64_t id) const;
 

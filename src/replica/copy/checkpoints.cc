@@ -9,6 +9,7 @@
 #include "replica/history_reader.h"
 #include "replica/log_tail.h"
 #include "replica/recovery.h"
+#include "replica/space.h"
 #include "replica/waits.h"
 
 namespace underway::replica {
@@ -284,7 +285,7 @@ bool Checkpoints::NeedsStandstill(std::span<const MemberStatus> members, uint64_
   const std::lock_guard lock(mutex_);
   std::erase_if(given_up_, [&](const auto& each) {
     const auto member = std::ranges::find(members, each.first, &MemberStatus::id);
-    return member == members.end() || Serves(*member);
+    return member == members.end() || !IsWorthAStandstill(*member);
   });
   return std::ranges::any_of(held_, [&](const auto& each) {
     const auto count = given_up_.find(each.second.receiver);

@@ -54,7 +54,7 @@ class Checkpoints {
   void Limit(uint64_t bytes);
   // Whether a copy advances whose receiver has had kMaxGivenUp given up by Limit since it last
   // served. The set must then not grow: deletes alone replace only so many files, so a copy ends.
-  // Not if `room` would hold every file that the copy has yet to fetch.
+  // Not if `room` would hold every file that the copy has yet to fetch. See IsWorthAStandstill.
   bool NeedsStandstill(std::span<const MemberStatus> members, uint64_t room);
   // Closes idle checkpoints. Returns the position after which the others still need the log.
   Position Tidy(std::span<const MemberStatus> members);

@@ -38,6 +38,13 @@ TEST(DiskRoomTest, OnlyAMajorityOfTheVotersMustHaveRoom) {
   EXPECT_EQ(replica::RoomOfMajority(members, {}).writes, 1);
 }
 
+TEST(DiskRoomTest, NoWriteStopsForTheCopyToAMemberWithoutAVote) {
+  replica::MemberStatus joiner{.voter = false, .state = replica::State::kCopying};
+  EXPECT_TRUE(replica::IsWorthAStandstill(joiner));
+  joiner.learner = true;
+  EXPECT_FALSE(replica::IsWorthAStandstill(joiner));
+}
+
 using StrayPiecesTest = LoneWriterTest;
 
 TEST_F(StrayPiecesTest, TheLeaderDropsThoseThatNoWriterHas) {

@@ -1,6 +1,7 @@
 // When a statement may become a job, and how leaders take one over.
 #include <gtest/gtest.h>
 
+#include "bson/key.h"
 #include "unit/write/lone_writer.h"
 #include "write/statement_job.h"
 
@@ -131,6 +132,35 @@ TEST_F(StatementJobTest, AtomicOnesAreForgottenInBatchesAndASlowOneBringsNoneBac
   const int64_t oldest = Stored().id;
   log(slow, /*kept=*/1);
   EXPECT_EQ(Stored().id, oldest);
+}
+
+using LateAbortTest = LoneWriterTest;
+
+TEST_F(LateAbortTest, ItFailsIfTheJobHasLoggedItsLastEntry) {
+  constexpr int kLast = kAtomicDocuments;
+  InsertRange(0, kLast + 1);
+  auto deleted = std::async(std::launch::async, [&] {
+    return Write({.ns = kNs,
+                  .verb = Verb::kDelete,
+                  .statements = {{.multi = true}},
+                  .may_run_as_job = true,
+                  .docs_per_second = 1});
+  });
+  Await([&] { return !ListStatements(*member_.store().Current()).empty(); });
+  const int64_t id = ListStatements(*member_.store().Current())[0].id;
+  const auto aborted = std::make_shared<std::promise<std::optional<Error>>>();
+  auto answer = aborted->get_future();
+  member_.store().Run([&](store::Step& /*holds_up_apply*/) {
+    services_.statement_jobs.Control({static_cast<catalog::JobId>(id), std::nullopt, 0},
+                                     [](const auto&) {});
+    Await([&] {
+      return !Draft(services_.sequencer, term(), kNs)
+                  .Get(bson::Key(bson::OwnedValue::Int32(kLast)));
+    });
+    services_.statement_jobs.Abort(id, [aborted](const auto& error) { aborted->set_value(error); });
+  });
+  EXPECT_TRUE(answer.get());
+  EXPECT_EQ(deleted.get().matched, kLast + 1);
 }
 
 TEST(StatementTurnsTest, APlainStatementWaitsOnlyForEarlierTurns) {
