@@ -6,7 +6,8 @@ declare -A groups=(
   [build]="g++ make cmake ninja-build ccache mold tzdata librocksdb-dev libboost-dev libbson-dev
     libintelrdfpmath-dev libpcre2-dev libssl-dev libxxhash-dev libjemalloc-dev libfmt-dev
     libspdlog-dev libcli11-dev libabsl-dev libsnappy-dev liblz4-dev libzstd-dev libbz2-dev
-    zlib1g-dev libgflags-dev libgtest-dev libgmock-dev librapidcheck-dev libicu-dev libstemmer-dev openssl"
+    zlib1g-dev libgflags-dev libgtest-dev libgmock-dev librapidcheck-dev libicu-dev libstemmer-dev
+    nlohmann-json3-dev openssl"
   [python]="python3-venv"
   [lint]="clang-format-19 clang-tidy-19 clang-tools-19 shellcheck"
   [browser]="chromium fonts-dejavu-core"

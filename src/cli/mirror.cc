@@ -2,8 +2,8 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
-#include "bson/json.h"
 #include "cli/commands.h"
+#include "cli/json_argument.h"
 #include "cli/options.h"
 #include "cli/stop_signals.h"
 #include "cli/terminal.h"
@@ -90,8 +90,8 @@ struct ScopeOptions : EndsOptions {
     if (database.find('.') != std::string::npos)
       Fail(Code::kInvalidNamespace, "--db takes a database, not a collection");
     if (where.empty()) return scope;
-    scope.where = bson::FromJson(where);
-    if (scope.where.empty() || where[where.find_first_of("{[")] != '{') {
+    scope.where = ParseObject("--where", where);
+    if (scope.where.empty()) {
       Fail(Code::kBadValue, R"(--where needs one equality, such as {{"firm": 42}})");
     }
     catalog::CheckWhere(scope.where);

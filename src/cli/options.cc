@@ -3,6 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <cstdlib>
 #include <fstream>
+#include <map>
+#include <mutex>
 #include <system_error>
 
 #include "base/error.h"
@@ -32,10 +34,16 @@ std::string PasswordIn(std::string_view text, std::string_view source) {
 }  // namespace
 
 std::string ReadPassword(const std::string& path) {
+  // A pipe can be read only once, and one password serves every URI.
+  static std::mutex mutex;
+  static std::map<std::string, std::string> passwords;
+  const std::lock_guard lock(mutex);
+  std::string& password = passwords[path];
+  if (!password.empty()) return password;
   std::ifstream file(path);
   std::string line;
   if (!file || std::getline(file, line).bad()) FailErrno("read " + path);
-  std::string password = PasswordIn(line, path);
+  password = PasswordIn(line, path);
   if (password.empty()) Fail(Code::kInvalidOptions, "the first line of {} holds no password", path);
   return password;
 }
@@ -98,6 +106,9 @@ void OnRun(CLI::App& command, std::function<bool()> work) {
       if (!work()) throw CLI::RuntimeError(1);
     } catch (const Error& error) {
       PrintJsonFailure(command, error.code(), error.what());
+      throw;
+    } catch (const CLI::ValidationError& error) {
+      PrintJsonFailure(command, Code::kInvalidOptions, error.what());
       throw;
     } catch (const std::system_error& error) {  // As std::filesystem and std::thread throw.
       PrintJsonFailure(command, Code::kOperationFailed, error.what());

@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "bson/fields.h"
-#include "bson/json.h"
 #include "cli/commands.h"
+#include "cli/json_argument.h"
 #include "write/statement_record.h"
 
 namespace underway::cli {
@@ -21,9 +21,7 @@ constexpr auto kPoll = std::chrono::milliseconds(50);
 
 // {u: operators or a pipeline}
 bson::Document ParseUpdate(const std::string& text) {
-  bson::Document update = bson::FromJson(R"({"u": )" + text + "}");
-  if (update.view().Count() != 1) throw CLI::ValidationError("the update must be one JSON value");
-  return update;
+  return Command("u", ParseObjectOrArray("the update", text).value()).Finish();
 }
 
 bson::View FieldsOf(bson::Value value) {
@@ -98,7 +96,7 @@ void UpdateTask::AddTo(CLI::App& command) {
 
 void DeleteTask::Check() const {
   client::Namespace::Parse(ns_);
-  const bson::Document filter = bson::FromJson(filter_);
+  const bson::Document filter = ParseObject("the filter", filter_);
   if (!update_ || BearsRepeating(filter, ParseUpdate(*update_)["u"])) return;
   throw CLI::ValidationError(
       R"(a second run could change a document twice: have the update $set a field for which the )"
@@ -108,7 +106,7 @@ void DeleteTask::Check() const {
 bson::Document DeleteTask::Run(Client& client, const TaskObserver& observer, bool wait) const {
   const client::Namespace ns = client::Namespace::Parse(ns_);
   RequireCollection(client, ns);
-  const bson::Document filter = bson::FromJson(filter_);
+  const bson::Document filter = ParseObject("the filter", filter_);
   const bson::Document update = update_ ? ParseUpdate(*update_) : bson::Document();
   bson::Builder builder = Command(update_ ? "update" : "delete", ns.collection);
   // A set that cannot keep the limit then refuses the statement before it begins.

@@ -7,6 +7,7 @@
 #include "bson/fields.h"
 #include "bson/json.h"
 #include "cli/commands.h"
+#include "cli/json_argument.h"
 #include "cli/terminal.h"
 #include "collation/spec.h"
 
@@ -19,7 +20,7 @@ using client::Namespace;
 
 // Of "firm,due:-1", or a JSON object.
 bson::Document ParseKey(const std::string& text) {
-  if (CLI::detail::trim_copy(text).starts_with('{')) return bson::FromJson(text);
+  if (CLI::detail::trim_copy(text).find_first_of("{[") == 0) return ParseObject("the key", text);
   bson::Builder key;
   for (std::string field : CLI::detail::split(text, ',')) {
     const size_t colon = std::min(field.rfind(':'), field.size());
@@ -175,9 +176,9 @@ bson::Document IndexTask::Definition() const {
   if (hidden_) index.Add("hidden", true);
   if (expire_after_seconds_) index.Add("expireAfterSeconds", *expire_after_seconds_);
   if (!partial_filter_.empty()) {
-    index.Add("partialFilterExpression", bson::FromJson(partial_filter_).view());
+    index.Add("partialFilterExpression", ParseObject("--partial", partial_filter_).view());
   }
-  if (!collation_.empty()) index.Add("collation", bson::FromJson(collation_).view());
+  if (!collation_.empty()) index.Add("collation", ParseObject("--collation", collation_).view());
   return index.Finish();
 }
 
