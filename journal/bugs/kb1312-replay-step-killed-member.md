@@ -11,3 +11,5 @@ anyway. Sizes in the buffer's records would not have rescued a buffer that 0.6.0
 deaths.
 
 **Tests.** `InPlaceTest.AStepOfTheReplayIsBoundedByTheDocumentsThatItRewrites`. The count toward the hold has no test of its own.
+
+**Not covered.** In the case that showed it, the member no longer exits, but it was still waiting for disk space when the script ended (KB826).

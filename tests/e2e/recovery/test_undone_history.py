@@ -51,8 +51,8 @@ def test_a_survivor_of_an_earlier_force_is_added_after_a_second(make_set, undone
     assert tags(reader.start().members[0]) == {"first": 5, "undone": undone}
 
 
-def test_a_disk_of_an_undone_history_brings_nothing_back(make_set, tmp_path):
-    members = make_set(3)
+def return_with_a_newer_disk(members, tmp_path, write_more=lambda members: None):
+    """All go back to old disks and write. They reboot, and the first has its newer disk again."""
     first = members.members[0]
 
     def reboot(disks):
@@ -70,12 +70,19 @@ def test_a_disk_of_an_undone_history_brings_nothing_back(make_set, tmp_path):
     reboot(old)
     members.wait_until_healthy()
     members.new_client().shop.notes.insert_one({"_id": "undone"})
+    write_more(members)
     for member in members.members * 3:  # For a later term than the other history reaches.
         make_leader(members, member)
     reboot([(first.dir, tmp_path / "newer"), *((saved, own) for own, saved in old)])
     members.wait_until_healthy()
     members.new_client().shop.notes.insert_one({"_id": "kept"})
     reboot([(tmp_path / "newer", first.dir)])
+    return first
+
+
+def test_a_disk_of_an_undone_history_brings_nothing_back(make_set, tmp_path):
+    members = make_set(3)
+    first = return_with_a_newer_disk(members, tmp_path)
     await_note(first, "two histories")
     assert not any(member.role() for member in members.members)
     first.kill()
