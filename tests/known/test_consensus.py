@@ -61,6 +61,7 @@ def test_an_emptied_voter_founds_no_set_while_the_holder_of_its_data_is_down(mak
     underway("member", "add", remote.address, "--votes", "0", "--uri", members.uri)
     members.kill_all()
     voter.wipe()
+    voter.clear_mark()
     voter.start()
     wait_until(lambda: voter.role() or "operator" in status(voter).get("note", ""))
     assert voter.role() is None
