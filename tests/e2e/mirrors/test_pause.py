@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import wait_until
 from mirror_tools import BLOCKED, assert_equal, watched_mirror
+from replica_tools import unfinished_output
 
 
 def test_the_pause_lists_the_indexes_only_of_redefined_collections(make_set, make_mirror):
@@ -62,9 +63,8 @@ def unfinished_outputs(db):
 
 
 def held_output(members):
-    """What a $out has made while its pipeline gives nothing, which no real one does at will."""
     term = members.client.admin.command("replSetGetStatus")["term"]
-    output = members.client.shop[f"tmp.underway_out.{term}.{0:016x}"]
+    output = unfinished_output(members.client.shop, term)
     output.insert_one({"firm": 1})
     return output
 
