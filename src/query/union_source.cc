@@ -1,6 +1,7 @@
 #include "query/union_source.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <string>
 #include <utility>
@@ -12,7 +13,8 @@ namespace underway::query {
 namespace {
 
 bool BelongsTo(const Candidate& branch, bson::View document) {
-  return std::ranges::all_of(branch.clauses, [&](const Clause& clause) {
+  // From the outermost, whose conditions may guard an inner expression against failing.
+  return std::ranges::all_of(std::views::reverse(branch.clauses), [&](const Clause& clause) {
     return FirstMatch(*clause.disjunction, document) == clause.position;
   });
 }

@@ -258,7 +258,8 @@ size_t Retention::KeepAsHistory(const log::Log& log, Position base) {
   size_t kept = 0;
   try {
     for (const log::OldSegment& segment : log.Droppable(base)) {
-      resources_.history.Keep(segment, tracker_.clock().ReachedMillis());
+      resources_.history.Keep(segment, std::max(tracker_.clock().ReachedMillis(),
+                                                resources_.machine.stamps().last().wall_ms));
       ++kept;
     }
   } catch (const std::exception& error) {
@@ -276,8 +277,9 @@ void Retention::ShrinkHistory() {
   const uint64_t free = resources_.options.free_bytes(resources_.directory.log);
   const uint64_t share = (free + held_bytes + history.bytes()) / kDiskShare;
   const std::chrono::milliseconds age = resources_.options.history_time;
-  const int64_t oldest_ms =
-      age.count() == 0 ? INT64_MAX : tracker_.clock().ReachedMillis() - age.count();
+  // Until it has heard a majority's clocks, it cannot tell what is old.
+  const int64_t now_ms = tracker_.clock().known() ? tracker_.clock().ReachedMillis() : 0;
+  const int64_t oldest_ms = age.count() == 0 ? INT64_MAX : now_ms - age.count();
   for (int i = 0; i < kMostDropsPerRound; ++i) {
     if (!history.Shrink(share - std::min(share, held_bytes), oldest_ms)) break;
   }

@@ -37,11 +37,13 @@ Version Fetch(const store::CollectionView* collection, std::string_view id_key,
   Fail(Code::kWriteConflict, "write conflict: {}. Run the transaction again", why);
 }
 
-// Its statements were authorized by the collection's name, and judged by its validator.
+// Its statements were authorized by the collection's name and judged by its validator, and noted
+// images only if it kept them.
 void CheckSameTerms(const catalog::Collection& then, const catalog::Collection& now) {
   if (&then == &now) return;
   if (then.ns != now.ns) FailConflict("a collection was renamed");
   if (then.validation != now.validation) FailConflict("a collection's validator was changed");
+  if (!then.keeps_images && now.keeps_images) FailConflict("a collection has begun to keep images");
 }
 
 [[noreturn]] void FailTooLarge() {

@@ -201,3 +201,14 @@ def test_a_join_fails_only_on_a_document_that_is_reached(db, index):
     assert joined({"$match": {"day": {"$ne": 20}}}) == [i for i in range(42) if i != 20]
     with pytest.raises(OperationFailure, match="zero"):
         joined()
+
+
+def test_indexes_keep_the_guard_beside_a_nested_or(db):
+    inner = [{"status": "open", "$expr": {"$divide": [1, "$count"]}}, {"flagged": True}]
+    query = {"$or": [{"count": {"$ne": 0}, "$or": inner}, {"customer": 7}]}
+    db.c.insert_many({"_id": n, "status": "open", "customer": 7 + n, "count": n} for n in range(2))
+    db.c.insert_one({"status": "paid", "count": 1})
+    for field in ("status", "flagged", "customer"):
+        db.c.create_index(field)
+    assert sorted(each["_id"] for each in db.c.find(query)) == [0, 1]
+    assert db.c.update_many(query, {"$inc": {"seen": 1}}).matched_count == 2

@@ -9,7 +9,7 @@ import pytest
 from harness import wait_until
 from job_tools import make_leader
 from raw_wire import Raw
-from replica_tools import reconfigure, shift_clock
+from replica_tools import SHORT_RETENTION, outrun_retention, reconfigure, shift_clock
 
 DAY = 86400
 
@@ -131,3 +131,22 @@ def test_validators_and_reads_use_the_sets_time(make_set):
     shift_clock(odd, -DAY)
     drafts.insert_one({"saved": datetime.datetime.now(datetime.UTC)})
     assert len(list(drafts.find(not_future))) == drafts.count_documents(not_future) == 1
+
+
+def test_a_member_that_starts_alone_with_a_fast_clock_keeps_its_history(make_set):
+    members = make_set(3, flags=[*SHORT_RETENTION, "--history-hours", 24])
+    odd = members.members[0]
+
+    def oldest():
+        return min(
+            (path.name.split("-")[0] for path in odd.dir.glob("log/history/*-*")), default=""
+        )
+
+    outrun_retention(members)
+    kept = wait_until(oldest, "some history")
+    members.kill_all()
+    shift_clock(odd, 2 * DAY)
+    odd.start()
+    time.sleep(3)  # Nothing shows that it has considered its history.
+    odd.kill()
+    assert oldest() == kept

@@ -238,3 +238,17 @@ def test_an_image_is_required_only_of_events_that_the_filter_might_pass(db):
         assert next(by_name)["ns"]["coll"] == "kept"
         with refused(47):
             next(by_image)
+
+
+def test_a_transaction_that_began_before_images_were_kept_has_them(db):
+    db.c.insert_one({"_id": 1, "total": 10})
+
+    def work(session):
+        db.c.find_one(session=session)
+        db.command("collMod", "c", changeStreamPreAndPostImages={"enabled": True})
+        db.c.update_one({}, {"$set": {"total": 20}}, session=session)
+
+    stream = db.c.watch(full_document_before_change="whenAvailable")
+    with stream, db.client.start_session() as session:
+        session.with_transaction(work)
+        assert stream.next()["fullDocumentBeforeChange"] == {"_id": 1, "total": 10}
