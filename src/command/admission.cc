@@ -249,7 +249,7 @@ bool MayShareNumber(const Call& call) {
 
 WriteNumbers::Attempt AttemptOf(const Call& call) {
   return {Checksum(call.request().session, Checksum(call.owner())), *call.request().txn_number,
-          call.client().link()};
+          call.client().link(), call.client().driver.pymongo != Driver::PyMongo::kNo};
 }
 
 // It comes before the check for the lead, whose refusal would send the write to a member that knows
@@ -272,7 +272,7 @@ void ClaimNumber(Call& call) {
       [[fallthrough]];
     case WriteNumbers::Verdict::kShared:
       if (call.member().replica().WritableTerm() == 0 ||
-          numbers.WentOnEarly(AttemptOf(call).session, now)) {
+          numbers.DoubtsWithoutSkip(AttemptOf(call).session, now)) {
         throw write::SharedNumberError(*call.request().txn_number);
       }
       call.set_sharing(write::Sharing::kSuspected);  // The writer knows whether it has skipped.

@@ -24,7 +24,12 @@ WriteNumbers::Verdict WriteNumbers::Claim(Attempt attempt, Clock::time_point now
   Session& last = shard.Find(attempt.session);
   const int64_t step = attempt.number - last.number;
   if (step > 1) last.doubted_until = now + kDoubt;
-  if (step == 1 && last.MayBeResent()) last.doubted_until = last.early_until = now + kDoubt;
+  const bool twin =
+      step == 0 && attempt.may_hide_skip && last.link &&
+      (last.link->requests != last.request || (last.link->open && now < last.claimed + kTogether));
+  if (twin || (step == 1 && last.MayBeResent())) {
+    last.doubted_until = last.doubted_without_skip_until = now + kDoubt;
+  }
   if (now < last.doubted_until) {
     if (attempt.number < last.number) return Verdict::kTooOld;
     if (attempt.number == last.number && last.link) {
@@ -35,15 +40,16 @@ WriteNumbers::Verdict WriteNumbers::Claim(Attempt attempt, Clock::time_point now
   }
   last.any_answered = step < 0 || (step == 0 && (last.any_answered || !last.LostUnanswered()));
   last.number = attempt.number;
+  last.claimed = now;
   last.request = attempt.link->requests;
   last.link = std::move(attempt.link);
   return step == 0 && !last.any_answered ? Verdict::kUnanswered : Verdict::kAdmitted;
 }
 
-bool WriteNumbers::WentOnEarly(uint64_t session, Clock::time_point now) {
+bool WriteNumbers::DoubtsWithoutSkip(uint64_t session, Clock::time_point now) {
   Shard& shard = shards_[session % kShards];
   const std::lock_guard lock(shard.mutex);
-  return now < shard.Find(session).early_until;
+  return now < shard.Find(session).doubted_without_skip_until;
 }
 
 void WriteNumbers::Release(const Attempt& attempt) {

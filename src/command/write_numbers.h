@@ -23,6 +23,8 @@ class WriteNumbers {
  public:
   // How long after such a sign the writes that caused it may still arrive.
   static constexpr std::chrono::minutes kDoubt{10};
+  // Writes that began together arrive within this time. A retry after a silence takes longer.
+  static constexpr std::chrono::seconds kTogether{2};
 
   // What is known of a connection, also after its end.
   struct Link {
@@ -35,6 +37,8 @@ class WriteNumbers {
     uint64_t session = 0;  // A hash.
     int64_t number = 0;
     std::shared_ptr<const Link> link;
+    // PyMongo takes one number for all the writes that begin before a new session's first is sent.
+    bool may_hide_skip = false;
   };
   enum class Verdict {
     kAdmitted,
@@ -45,8 +49,8 @@ class WriteNumbers {
   };
 
   Verdict Claim(Attempt attempt, Clock::time_point now);
-  // Whether the session is doubted for going on from a write that may yet be sent again.
-  bool WentOnEarly(uint64_t session, Clock::time_point now);
+  // Whether the session is doubted for a sign that the log cannot confirm.
+  bool DoubtsWithoutSkip(uint64_t session, Clock::time_point now);
   // The attempt's driver may send its number again.
   void Release(const Attempt& attempt);
 
@@ -63,8 +67,9 @@ class WriteNumbers {
     std::shared_ptr<const Link> link;  // Null once it is released.
     uint64_t request = 0;              // Of that link.
     bool any_answered = false;         // Of the attempts before that one, with its number.
+    Clock::time_point claimed;
     Deadline doubted_until;
-    Deadline early_until;
+    Deadline doubted_without_skip_until;
   };
   struct Shard {
     Session& Find(uint64_t session);

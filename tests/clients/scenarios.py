@@ -120,6 +120,28 @@ def test_a_node_snapshot_session_sees_one_snapshot(make_set, options):
     assert run("node", HERE / "driver_faults.js", "report", uri) == "succeeded"
 
 
+@pytest.mark.parametrize("case", ["late branch", "first reads", "read concern"])
+def test_a_sound_node_program_sends_the_same_commands_as_one_that_meets_a_bug(make_set, case):
+    run("node", HERE / "lookalikes.js", case, make_set(1).uri)
+
+
+def test_a_node_client_of_a_namesake_sends_what_the_sets_own_client_does(make_set):
+    ours, theirs = make_set(1), make_set(1, start=False)
+    lost, heir = ours.leader(), theirs.members[0]
+    command = ("node", HERE / "lookalikes.js", "namesake", ours.uri)
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as client:
+        try:
+            assert client.stdout.readline() == b"connected\n"
+            lost.kill()
+            lost.clear_mark()
+            heir.port, heir.address = lost.port, lost.address
+            theirs.start()
+            client.communicate(b"replaced\n", TIMEOUT)
+            assert client.returncode == 0
+        finally:
+            client.kill()
+
+
 def test_invoicing_and_operating_in_mongosh(members, tmp_path):
     settings = tmp_path / ".mongodb" / "mongosh" / "config"
     settings.parent.mkdir(parents=True)

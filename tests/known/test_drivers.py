@@ -1,5 +1,6 @@
 """Open bugs that are a driver's own."""
 
+import functools
 import ssl
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,36 +10,69 @@ from harness import wait_until
 from known_bugs import known_bug
 from locked_set import make_locked_set
 from pymongo import InsertOne, UpdateOne
-from pymongo.monitoring import ConnectionPoolListener
+from pymongo.monitoring import CommandListener, ConnectionPoolListener
 
 
 def on_failed_check_out(action):
     ignored = [name for name in vars(ConnectionPoolListener) if not name.startswith("_")]
     events = dict.fromkeys(ignored, lambda *_: None)
-    events["connection_check_out_failed"] = lambda *_: action()
+    once = functools.cache(action)  # The client's closing fails a check-out too.
+    events["connection_check_out_failed"] = lambda *_: once()
     return type("Listener", (ConnectionPoolListener,), events)()
 
 
-@pytest.mark.skipif(pymongo.version != "4.18.0", reason="a later driver may not have the bug")
-@known_bug("KB351", "PyMongo skips part of a bulk write whose first attempt got no connection")
-@pytest.mark.parametrize("in_transaction", [False, True])
-def test_a_bulk_write_that_is_retried_after_a_crash_runs_whole(make_set, in_transaction):
-    members = make_set(1)
+ON_4_18 = pytest.mark.skipif(
+    pymongo.version_tuple[:2] != (4, 18), reason="a later driver may not have the bug"
+)
+MIXED = [InsertOne({"_id": 1}), UpdateOne({"_id": 1}, {"$set": {"paid": True}})]
+
+
+def bulk_write_after_a_crash(members, operations, in_transaction, listeners=()):
     member = members.leader()
     client = members.new_client(
         serverMonitoringMode="poll",
         heartbeatFrequencyMS=600_000,
-        event_listeners=[on_failed_check_out(members.start)],
+        event_listeners=[on_failed_check_out(members.start), *listeners],
     )
     wait_until(lambda: client.topology_description.has_writable_server())
     member.kill()
-    operations = [InsertOne({"_id": 1}), UpdateOne({"_id": 1}, {"$set": {"paid": True}})]
 
     def write(session):
         return client.shop.c.bulk_write(operations, session=session)
 
-    result = client.start_session().with_transaction(write) if in_transaction else write(None)
-    assert result.modified_count == 1
+    return client.start_session().with_transaction(write) if in_transaction else write(None)
+
+
+@ON_4_18
+@known_bug("KB351", "PyMongo skips part of a bulk write whose first attempt got no connection")
+@pytest.mark.parametrize("in_transaction", [False, True])
+def test_a_bulk_write_that_is_retried_after_a_crash_runs_whole(make_set, in_transaction):
+    assert bulk_write_after_a_crash(make_set(1), MIXED, in_transaction).modified_count == 1
+
+
+class Commands(CommandListener):
+    """What a client sends, without the values of session ids and cluster times."""
+
+    def __init__(self):
+        self.sent = []
+
+    def started(self, event):
+        fields = event.command.items()
+        self.sent.append([(k, None if k in ("lsid", "$clusterTime") else v) for k, v in fields])
+
+    def succeeded(self, event):
+        pass
+
+    failed = succeeded
+
+
+@ON_4_18
+@pytest.mark.parametrize("in_transaction", [False, True])
+def test_such_a_bulk_write_sends_the_commands_of_a_shorter_one(make_set, in_transaction):
+    struck, sound = Commands(), Commands()
+    bulk_write_after_a_crash(make_set(1), MIXED, in_transaction, [struck])
+    bulk_write_after_a_crash(make_set(1), MIXED[:1], in_transaction, [sound])
+    assert struck.sent == sound.sent != []
 
 
 @known_bug("KB16", "a PyMongo that ignores the labels of overload fails the writes that waited")

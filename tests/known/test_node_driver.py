@@ -2,13 +2,42 @@
 
 from bson import Int64
 from driver_tools import connect_as
+from job_tools import make_leader
 from known_bugs import known_bug
 from locked_set import key_flags
+from raw_wire import message
 from transaction_tools import RawTransaction, insert
 
 
 def new_session():
     return {"lsid": RawTransaction().fields["lsid"]}
+
+
+@known_bug("KB121", "a new leader takes an equal write for a retry if its number follows the last")
+def test_each_of_two_equal_writes_with_a_later_number_than_the_skip_runs_or_fails(make_set):
+    members = make_set(3)
+    members.client.test.counters.insert_one({"_id": 1, "n": 0})
+    step = {"q": {"_id": 1}, "u": {"$inc": {"n": 1}}}
+    write = {"update": "counters", "updates": [step]} | new_session()
+    acknowledged = 0
+    for member, numbers in zip(members.members, [(2, 3), (3,)], strict=False):
+        make_leader(members, member)
+        with connect_as("nodejs", member) as connection:
+            for number in numbers:
+                acknowledged += connection.command(write | {"txnNumber": Int64(number)}).get("n", 0)
+    assert members.client.test.counters.find_one()["n"] == acknowledged
+
+
+@known_bug("KB441", "a write that a proxy delivers late overwrites its client's later one")
+def test_a_write_that_its_client_gave_up_does_not_undo_a_later_one(make_set):
+    member = make_set(1).leader()
+    step = {"q": {"_id": 1}, "u": {"n": 1}, "upsert": True}
+    held = message({"update": "c", "updates": [step], "$db": "test"} | new_session())
+    with connect_as("nodejs", member) as proxy:  # It does not pass on that its client has left.
+        proxy.send(held[:-1])
+        member.client.test.c.replace_one({"_id": 1}, {"n": 2}, upsert=True)
+        proxy.ask(held[-1:])
+    assert member.client.test.c.find_one()["n"] == 2
 
 
 @known_bug("KB290", "another set of the same name takes a write that comes on a new connection")

@@ -70,6 +70,21 @@ def test_each_of_equal_writes_that_overlap_in_a_session_runs_or_fails(lone):
     assert lone.client.shop.c.find_one()["n"] == acknowledged > 0
 
 
+def test_so_does_each_of_a_new_sessions_first_writes_which_skip_no_number(lone):
+    async def increment_together():
+        client = pymongo.AsyncMongoClient(lone.set.uri, maxPoolSize=1)
+        async with client, client.start_session() as one:
+            steps = [
+                client.shop.new.update_one({}, {"$inc": {"n": 1}}, session=one) for _ in range(5)
+            ]
+            return await asyncio.gather(*steps, return_exceptions=True)
+
+    lone.client.shop.new.insert_one({"n": 0})
+    results = asyncio.run(increment_together())
+    acknowledged = sum(not isinstance(each, Exception) for each in results)
+    assert lone.client.shop.new.find_one()["n"] == acknowledged > 0
+
+
 def test_a_retry_gets_its_reply_once_the_first_connection_has_closed(lone):
     counter = Counter()
     with connect_as("nodejs", lone) as first:

@@ -47,6 +47,16 @@ TEST_F(WriteNumbersTest, AWriteThatMayBeResentCanTakeTheNextNumber) {
   EXPECT_EQ(repeat_of_next(4, refuse), kInDoubt);
 }
 
+TEST_F(WriteNumbersTest, ADriverThatHidesSkipsIsDoubtedUnlessTheFirstConnectionFellSilent) {
+  for (const uint64_t session : {1, 2, 3}) numbers_.Claim({session, 1, one_, true}, now_);
+  const Clock::time_point later = now_ + WriteNumbers::kTogether;
+  EXPECT_EQ(numbers_.Claim({1, 1, other_, true}, now_), kInDoubt);
+  EXPECT_EQ(numbers_.Claim({2, 1, other_, true}, later), kAdmitted);
+  ++one_->requests;
+  EXPECT_EQ(numbers_.Claim({3, 1, other_, true}, later), kShared);
+  EXPECT_TRUE(numbers_.DoubtsWithoutSkip(3, later));
+}
+
 TEST_F(WriteNumbersTest, OnlyTheHolderReleasesANumber) {
   numbers_.Claim({7, 2, one_}, now_);
   numbers_.Release({7, 2, other_});
