@@ -11,6 +11,7 @@
 #include "command/system_collections.h"
 #include "command/writes.h"
 #include "event/document.h"
+#include "filter/filter.h"
 #include "index/spec.h"
 #include "member/member.h"
 #include "query/id_read_ahead.h"
@@ -128,6 +129,40 @@ void ListWriteBlocks(Call& call) {
   ReplyWithList(call, call.request().NamespaceOf("$cmd.listWriteBlocks"), std::move(blocks));
 }
 
+// Whether the document in a result is among the data that moves. A result does not name its
+// collection, and a projection may have left out the firm, so it is looked up by its `_id`.
+class MovingData {
+ public:
+  MovingData(Call& call, catalog::Scope scope) : call_(call), scope_(std::move(scope)) {
+    catalog::CheckWhere(scope_.where);
+    for (const store::CollectionView& collection : call.snapshot()->collections()) {
+      if (scope_.Covers(collection.definition().ns)) collections_.emplace_back(collection);
+    }
+  }
+
+  bool Has(bson::View image) const {
+    if (scope_ == catalog::Scope()) return true;
+    if (!scope_.where.empty()) {
+      const std::string_view path = scope_.where.view().front().name;
+      if (!image[path.substr(0, path.find('.'))].missing()) return where_.Matches(image);
+    }
+    if (image["_id"].missing()) return false;
+    store::Record record;
+    for (const store::CollectionView& collection : collections_) {
+      call_.op().Tick();
+      const std::string key = bson::Key(image["_id"]);
+      if (collection.FindById(key, record) && where_.Matches(record.document())) return true;
+    }
+    return false;
+  }
+
+ private:
+  Call& call_;
+  const catalog::Scope scope_;
+  const filter::Filter where_ = filter::Filter::Parse(scope_.where);
+  store::Snapshot::Views collections_;
+};
+
 // A key holds its user's UUID, which is another in each set. So the user's name goes along.
 void ExportWriteResults(Call& call) {
   call.op().RequirePool();
@@ -138,10 +173,16 @@ void ExportWriteResults(Call& call) {
   bson::Builder& reply = call.reply().OpenArray("results");
   const auto from = call.arguments().Optional("from", bson::ToBinary);
   store::Cursor cursor = call.snapshot()->ScanSessionRecords({std::string(from.value_or(""))});
-  for (; cursor.Valid() && reply.size() < kResultsBatchBytes; cursor.Next()) {
+  const MovingData moving(
+      call, bson::record::GetFields<catalog::Scope>(call.arguments().Document("scope")));
+  for (bool is_first = true; cursor.Valid(); cursor.Next()) {
     call.op().Tick();
-    const std::string_view record = write::ExportedPart(cursor.key(), cursor.value());
-    if (record.empty()) continue;
+    const std::string_view part = write::ExportedPart(cursor.key(), cursor.value());
+    if (part.empty()) continue;
+    const std::string record =
+        write::WithholdImages(part, [&](bson::View image) { return moving.Has(image); });
+    // A large record travels alone.
+    if (!std::exchange(is_first, false) && reply.size() + record.size() > kResultsBatchBytes) break;
     reply.PushOpen().Add("key", bson::Binary{cursor.key()}).Add("record", bson::Binary{record});
     reply.Add("user", names[std::string(cursor.key().substr(kUuidBytes, kUuidBytes))]).Close();
   }
@@ -221,7 +262,7 @@ std::vector<Command> MirroringCommands() {
       admin("setWriteBlock", SetWriteBlock, Kind::kChange, {"ifEpoch"}),
       admin("liftWriteBlock", LiftWriteBlock, Kind::kChange, {"ifEpoch"}),
       admin("listWriteBlocks", ListWriteBlocks, Kind::kRead, {"cursor"}),
-      admin("exportWriteResults", ExportWriteResults, Kind::kRead, {"from"}),
+      admin("exportWriteResults", ExportWriteResults, Kind::kRead, {"from", "scope"}),
       admin("importWriteResults", ImportWriteResults, Kind::kChange),
   };
 }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "auth/dumped_user.h"
+#include "command/change_streams.h"
 #include "command/service.h"
 #include "command/table.h"
 #include "member/member.h"
@@ -71,6 +72,7 @@ bool IsTrusted(std::string_view ns) {
 
 void GuardTrusted(Call& call) {
   const Request& request = call.request();
+  if (OpensChangeStream(request)) return;
   const Kind kind = request.command->kind;
   const bson::Value first = request.body.front().value;
   const bool is_named = first.is(bson::Type::kString) &&

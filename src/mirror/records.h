@@ -34,7 +34,7 @@ struct Pair {
 struct Contents {
   std::vector<Pair> pairs;
   std::set<std::string> users;  // The ids of those in the target that came from the source.
-  // The checksums of those users, as the mirror has written them or is about to.
+  // The checksums of those users, and of their UUIDs, in both sets and as they are to be written.
   std::set<uint64_t> user_sums;
   // Of the target's collections and views that are the mirror's. Each is saved before it is made.
   // Release 0.6.0 saved neither these nor the checksums.

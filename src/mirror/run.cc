@@ -21,6 +21,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kIdleWait = 100ms;
 constexpr auto kSaveInterval = 500ms;
+constexpr auto kPreparedFor = 5s;
 constexpr auto kFailurePause = 100ms;
 // In a row. A single one may come of a change to the source that is still on its way.
 constexpr int kMostFailures = 30;
@@ -124,9 +125,7 @@ class Runner {
     definer_.Invalidate();
   }
 
-  void CopyWriteResults() {
-    if (!own_.scope.where.empty()) write_results_.Copy(source_, target_);
-  }
+  void CopyWriteResults() { write_results_.Copy(source_, target_, own_.SourceScope()); }
 
   void TakeChanges() {
     if (!feed_) feed_.emplace(source_.set(), own_.SourceScope(), checkpoint_);
@@ -197,7 +196,13 @@ class Runner {
     if (control_.stage == Stage::kStopping) return Conclude(equal);
     if (control_.stage == Stage::kComparing && equal && close && !definer_.awaits_output() &&
         !HasJobs(source_, own_.SourceScope()) && !long_writes_.AreRunning(source_)) {
-      if (const auto refusal = pause_.Prepare(control_)) return GiveUp(*refusal);
+      // That may take seconds, so it then looks for long writes again.
+      if (Clock::now() >= prepared_until_) {
+        if (const auto refusal = pause_.Prepare(control_)) return GiveUp(*refusal);
+        prepared_until_ = Clock::now() + kPreparedFor;
+        if (long_writes_.AreRunning(source_)) return;
+      }
+      prepared_until_ = {};
       CopyWriteResults();
       MoveTo(Stage::kReady, [](Control&) {});
     }
@@ -288,6 +293,7 @@ class Runner {
   LongWrites long_writes_;
   WriteResults write_results_;
   Deadline save_at_;
+  Deadline prepared_until_;
   int64_t comparison_ = 0;  // The number of the one under way, or 0.
   bool enforcing_ = false;  // Unique indexes, for that comparison.
   Pause pause_{source_, target_};

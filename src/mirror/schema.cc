@@ -44,8 +44,18 @@ bool IsBuilding(Link& link, const Namespace& ns) {
   return building;
 }
 
+// With logins, no built-in role may read the stored views, but `root` may count them.
+void CheckNoStoredViews(Link& link, const std::string& database) {
+  const bson::Document stats = link.Run(database, Command("collStats", "system.views").Finish());
+  if (client::NumberIn(stats, "count") == 0) return;
+  Fail(Code::kOperationFailed,
+       "the set {} has views in {} that it does not list: restart its leader", link.set().name,
+       database);
+}
+
 // After a dropDatabase that its block refused, MongoDB forgets its views until it reloads them.
-void AddStoredViews(Link& link, const std::string& database, const Scope& scope, Listing& listing) {
+void AddStoredViews(Link& link, const std::string& database, const Scope& scope, bool lists_views,
+                    Listing& listing) try {
   link.ForEach(database, Command("find", "system.views").Finish(), [&](bson::View view) {
     const std::string ns(ToString(Field(view, "_id")));
     bson::Builder options;
@@ -55,6 +65,9 @@ void AddStoredViews(Link& link, const std::string& database, const Scope& scope,
     if (scope.Covers(ns))
       listing.try_emplace(ns, "", true, options.Finish(), /*is_forgotten=*/true);
   });
+} catch (const Error& error) {
+  if (error.code() != Code::kUnauthorized) throw;
+  if (!lists_views) CheckNoStoredViews(link, database);
 }
 
 Indexes ListCommittedIndexes(Link& source, const Namespace& ns) {
@@ -271,9 +284,10 @@ Listing List(Link& link, const Scope& scope) {
   Listing listing;
   for (const std::string& database : databases) {
     if (!scope.Covers(database)) continue;
-    bool stores_views = false;
+    bool stores_views = false, lists_views = false;
     link.ForEach(database, Command("listCollections", 1).Finish(), [&](bson::View entry) {
       const std::string_view name = ToString(Field(entry, "name"));
+      lists_views |= ToString(Field(entry, "type")) != "collection";
       stores_views |= name == "system.views" && !link.set().is_underway;
       const std::string ns = fmt::format("{}.{}", database, name);
       if (!scope.Covers(ns) || name == "system.views" || name == "system.profile" ||
@@ -284,7 +298,7 @@ Listing List(Link& link, const Scope& scope) {
       listing[ns] = {Hex(uuid.value_or("")), ToString(Field(entry, "type")) == "view",
                      bson::Document(ToDocument(Field(entry, "options")))};
     });
-    if (stores_views) AddStoredViews(link, database, scope, listing);
+    if (stores_views) AddStoredViews(link, database, scope, lists_views, listing);
   }
   return listing;
 }

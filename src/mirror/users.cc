@@ -69,6 +69,11 @@ std::optional<uint64_t> SumOf(bson::View listed, const Set& set) try {
   return std::nullopt;
 }
 
+// A user that is dropped and made again has another.
+uint64_t IdentityOf(bson::View listed) {
+  return Checksum(listed["userId"].bytes(), Checksum(listed["_id"].bytes()));
+}
+
 // As the target is to have it. It never has more rights there than in the source.
 auth::User CopyOf(const std::string& id, bson::View listed, const Set& source, const Set& target,
                   const Control& control, UserSteps& steps) {
@@ -124,37 +129,25 @@ void PutInMongoDb(Link& target, const std::vector<bson::Document>& users) {
       target.WriteEach("update", {"admin", "system.users"}, {"updates", updates}));
 }
 
-// Release 0.6.0 takes a password's hash only from a collection, and only for a new user.
-void PutByStaging(Link& target, const std::vector<bson::Document>& users) {
-  const auto present = ListUsers(target);
-  std::string documents;
-  for (const bson::Document& user : users) {
-    const std::string id(ToString(Field(user, "_id")));
-    if (present.contains(id)) DropUser(target, id);
-    documents.append(user.bytes());
-  }
-  const Namespace staging{"admin", OwnCollection("users")};
-  target.Drop(staging);
-  client::ThrowIfFailed(target.WriteEach("insert", staging, {"documents", documents}));
-  target.Change("admin", Command("_mergeAuthzCollections", 1)
-                             .Add("tempUsersCollection", staging.Full())
-                             .Add("db", ""));
-  target.Drop(staging);
-}
-
 // A user that is changed keeps its UUID, and so its logins.
 void Put(Link& target, const std::vector<bson::Document>& users) {
-  constexpr Code kUnknownField{40415};
   if (!target.set().is_underway) return PutInMongoDb(target, users);
   bson::Builder merge = Command("_mergeAuthzCollections", 1);
   merge.Add("db", "").OpenArray("users");
   for (const bson::Document& user : users) merge.Push(user);
-  try {
-    target.Change("admin", merge.Close());
-  } catch (const Error& error) {
-    if (error.code() != kUnknownField) throw;
-    PutByStaging(target, users);
-  }
+  target.Change("admin", merge.Close());
+}
+
+void Record(UserSteps steps, Contents& contents, const std::function<void()>& save) {
+  if (contents.users == steps.owned && contents.user_sums == steps.sums) return;
+  const auto exchange = [&] {
+    std::swap(contents.users, steps.owned);
+    std::swap(contents.user_sums, steps.sums);
+  };
+  exchange();
+  absl::Cleanup undo = exchange;
+  save();
+  std::move(undo).Cancel();
 }
 
 }  // namespace
@@ -174,6 +167,7 @@ UserSteps PlanUsers(Link& source, Link& target, const Control& control, const Co
     }
     steps.owned.insert(id);
     if (sum) steps.sums.insert(*sum);
+    steps.sums.insert(IdentityOf(copy));
     if (!originals.contains(id)) steps.drop.push_back(id);
   }
   steps.kept = steps.changed;
@@ -189,7 +183,16 @@ UserSteps PlanUsers(Link& source, Link& target, const Control& control, const Co
       const auth::User user = CopyOf(id, listed, source.set(), target.set(), control, steps);
       if (steps.owned.insert(id).second) ++count;
       steps.sums.insert(SumOf(user));
-      if (copy == copies.end() || SumOf(copy->second, target.set()) != SumOf(user))
+      steps.sums.insert(SumOf(Parse(listed, source.set())));  // For the mirror that goes back.
+      const bool is_namesake = copy != copies.end() &&
+                               contents.user_sums.contains(IdentityOf(copy->second)) &&
+                               !contents.user_sums.contains(IdentityOf(listed));
+      if (is_namesake) {
+        steps.drop.push_back(id);
+      } else {
+        steps.sums.insert(IdentityOf(listed));
+      }
+      if (copy == copies.end() || is_namesake || SumOf(copy->second, target.set()) != SumOf(user))
         steps.put.push_back(Portable(user));
     } catch (const Error& error) {
       steps.refused.push_back(fmt::format("the user {} cannot be copied: {}", id, error.what()));
@@ -206,18 +209,12 @@ std::vector<std::string> MatchUsers(Link& source, Link& target, const Control& c
                                     Contents& contents, const std::function<void()>& save) {
   UserSteps steps = PlanUsers(source, target, control, contents);
   if (!steps.refused.empty()) throw Halt("{}. Change it, or use --no-users", steps.refused.front());
-  if (contents.users != steps.owned || contents.user_sums != steps.sums) {
-    const auto exchange = [&] {
-      std::swap(contents.users, steps.owned);
-      std::swap(contents.user_sums, steps.sums);
-    };
-    exchange();
-    absl::Cleanup undo = exchange;
-    save();
-    std::move(undo).Cancel();
-  }
+  Record(steps, contents, save);
   for (const std::string& id : steps.drop) DropUser(target, id);
-  if (!steps.put.empty()) Put(target, steps.put);
+  if (!steps.put.empty()) {
+    Put(target, steps.put);
+    Record(PlanUsers(source, target, control, contents), contents, save);  // The new identities.
+  }
   return std::move(steps.changed);
 }
 

@@ -1,13 +1,16 @@
 #include "mirror/write_results.h"
 
-#include "bson/fields.h"
+#include "bson/record.h"
 
 namespace underway::mirror {
 
-void WriteResults::Copy(Link& source, Link& target) {
+void WriteResults::Copy(Link& source, Link& target, const Scope& scope) {
+  if (!source.set().is_underway || !target.set().is_underway) return;
   bson::Document page;
   do {
-    page = source.Run("admin", Command("exportWriteResults", 1).Add("from", page["next"]).Finish());
+    bson::Builder ask = Command("exportWriteResults", 1);
+    bson::record::Put(ask.Add("from", page["next"]), "scope", scope);
+    page = source.Run("admin", ask.Finish());
     std::vector<uint64_t> sums;
     bson::Builder command;
     command.OpenArray("importWriteResults");

@@ -1,4 +1,4 @@
-// Carries the results of retryable writes along with a firm, so that a write whose reply was lost
+// Carries the results of retryable writes along with the data, so that a write whose reply was lost
 // in the source is not run again in the target.
 #pragma once
 
@@ -10,8 +10,8 @@ namespace underway::mirror {
 
 class WriteResults {
  public:
-  // Copies those that earlier calls have not.
-  void Copy(Link& source, Link& target);
+  // Copies those that earlier calls have not. It does nothing unless both sets are Underway.
+  void Copy(Link& source, Link& target, const Scope& scope);
 
  private:
   absl::flat_hash_set<uint64_t> copied_;  // Their checksums.

@@ -20,6 +20,8 @@ constexpr size_t kForgetPerEntry = 256;
 constexpr size_t kDigestedBytes = 24 << 20;
 constexpr size_t kDigestedPerTick = 16 << 10;
 
+constexpr Code kWithheld{217};  // MongoDB's IncompleteTransactionHistory.
+
 enum Flag : uint8_t { kMatched = 1, kModified = 2, kUpserted = 4, kImage = 8, kError = 16 };
 
 struct Header {
@@ -108,6 +110,11 @@ StatementResult GetResult(Reader& in) {
 bool IsRecordKey(std::string_view key) {
   return key.size() == kSessionIdBytes + sizeof(uint32_t) ||
          key.size() == 2 * kSessionIdBytes + sizeof(uint32_t);
+}
+
+bool IsWithheld(Reader results) {
+  const std::optional<Error> error = results.done() ? std::nullopt : GetResult(results).error;
+  return error && error->code() == kWithheld;
 }
 
 // Returns their number.
@@ -271,6 +278,22 @@ std::string_view ExportedPart(std::string_view key, std::string_view record) {
   return record.substr(0, size);
 }
 
+std::string WithholdImages(std::string_view part,
+                           const std::function<bool(bson::View)>& may_leave) {
+  Reader in(part);
+  GetHeader(in);
+  std::string kept(part.substr(0, part.size() - in.rest().size()));
+  while (!in.done()) {
+    StatementResult result = GetResult(in);
+    if (result.image && !may_leave(*result.image)) {
+      result = {.error =
+                    Error(kWithheld, "this write has run, but its result stayed in the old set")};
+    }
+    PutResult(kept, result);
+  }
+  return kept;
+}
+
 void StageImported(Draft& draft, const std::string& key, std::string_view record) {
   if (!IsRecordKey(key)) Fail(Code::kBadValue, "that is not the key of a write's result");
   Reader in(record);
@@ -281,7 +304,8 @@ void StageImported(Draft& draft, const std::string& key, std::string_view record
     Reader own_in(*own);
     const int64_t own_number = GetHeader(own_in).txn_number;
     // A write that a block refused here may since have run on the other set.
-    const bool superseded = own_number == header.txn_number && ExportedPart(key, *own) != *own &&
+    const bool superseded = own_number == header.txn_number &&
+                            (ExportedPart(key, *own) != *own || IsWithheld(own_in)) &&
                             results >= CheckResults(own_in);
     if (own_number >= header.txn_number && !superseded) return;
   }

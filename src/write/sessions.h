@@ -7,6 +7,7 @@
 
 #include <chrono>
 #include <deque>
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -61,6 +62,9 @@ Error UsedNumberError(const Retry& transaction);
 // What another set needs of a record to answer a retry after a move, or nothing. It ends before a
 // statement that a write block refused, which must run there.
 std::string_view ExportedPart(std::string_view key, std::string_view record);
+// Such a part, with an error in place of each result whose document may not leave the set. A retry
+// then fails, and still does not run again.
+std::string WithholdImages(std::string_view part, const std::function<bool(bson::View)>& may_leave);
 // Stages such a part, unless the session has come as far here. Throws if it is malformed.
 void StageImported(Draft& draft, const std::string& key, std::string_view record);
 

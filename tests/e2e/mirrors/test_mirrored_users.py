@@ -1,7 +1,7 @@
 """A mirror gives no user more rights, and takes none that it did not give."""
 
 import pytest
-from locked_set import make_locked_set, root_uri
+from locked_set import key_flags, make_locked_set, root_uri
 from mongodb import MongoSet
 
 
@@ -85,3 +85,36 @@ def test_the_way_back_carries_users_beside_roles_that_mongodb_lacks(make_set, ma
     roles = {name: user["roles"] for name, user in users(old).items()}
     assert roles == {"app": [on("crm", "read")], "archiver": []}
     old.new_client(username="app", password="two").crm.c.find_one()
+    old.client.admin.command("dropUser", "app")  # KB1452
+    make_mirror(old, new).start().following().finish()
+    assert "app" not in users(new)
+
+
+def test_a_user_that_is_made_again_is_another_in_the_target(make_set, make_mirror):
+    """KB1451"""
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    source.client.shop.c.insert_one({})
+    source.client.admin.command("createUser", "app", pwd="leaked", roles=[])
+    mirror = make_mirror(source, target).start().following()
+    mirror.stop()
+    before = users(target)["app"]
+    source.client.admin.command("dropUser", "app")
+    source.client.admin.command("createUser", "app", pwd="new", roles=["root"])
+    mirror.start().following().finish()
+    assert users(target)["app"]["userId"] != before["userId"]
+
+
+def test_root_mirrors_views_that_it_cannot_read_as_stored(make_set, make_mirror, tmp_path):
+    """KB1450"""
+    old = make_set(1, ["--keyFile", key_flags(tmp_path / "key")[1]], kind=MongoSet)
+    new = make_set(1, name="new")
+    old.new_client().admin.command("createUser", "root", pwd="x", roles=["root"])
+    old.client_options |= {"username": "root", "password": "x"}
+    uris = (old.uri.replace("://", "://root:x@"), new.uri)
+    for name in ("shop", "crm"):
+        old.client[name].c.insert_one({})
+        old.client[name].create_collection("view", viewOn="c")
+    old.client.crm.view.drop()
+    make_mirror(old, new, uris=uris).start().following().finish()
+    make_mirror(new, old, uris=uris[::-1]).start().following().finish()
+    assert old.client.shop.view.find_one() == new.client.shop.view.find_one() is not None

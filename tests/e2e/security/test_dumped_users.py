@@ -139,6 +139,7 @@ def test_lesser_roles_reach_no_collection_that_the_system_trusts(shared_set, db,
     ):
         with refused(13):
             attempt()
+    app.watch([{"$match": {"ns.coll": name}}]).close()  # KB1453
     assert name not in admin.list_collection_names()
     assert list(root[name].find()) == [{"_id": "secret"}]
     for each in (name, "inner", "outer", "own"):
