@@ -30,3 +30,14 @@ changed a document in between.
 ## Equal writes
 
 They now fail too, as [the design note](../design/equal-writes.md) explains. The tests are in `test_shared_numbers.py`.
+
+## Across leaders, and with no skip
+
+**Found by** an independent, model-run check of 0.6.0, which lost 40 of 682 pairs under faults. Measuring the fix found a worse case: of five equal first writes of a new asynchronous PyMongo session, five were acknowledged and one ran, with no fault.
+
+**Fix.** [The log now holds a skip](../design/logged-skips.md), and PyMongo's repeats are doubted without one. That note has the figures and what remains.
+
+**Test.** `test_each_of_two_equal_writes_runs_or_fails_across_a_change_of_leader` and `test_so_does_each_of_a_new_sessions_first_writes_which_skip_no_number`, in `test_shared_numbers.py`.
+The test of a retry after a close sent exactly the bytes of this bug. It now repeats the number after the skip, and its old bytes must fail. `tests/known/test_node_driver.py` shows the remainder.
+
+**Cost.** Some true retries get an error. Each numbered write of these drivers reads its session's record once more.

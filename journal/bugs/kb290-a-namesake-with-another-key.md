@@ -21,3 +21,10 @@ The driver looks again about 0.5 s after a member dies, and the old set needs 0.
 A member now holds this driver's handshake until the process is 2 s old. Such clients reach a restarted member that much later.
 
 It remains if the driver reaches the address and the old set does not. Nothing in its requests names the set that it has used.
+
+## The same commands
+
+`tests/clients/lookalikes.js` replaces a set under a running client. That client's insert equals one from the new set's own client, apart from the session's id and the cluster time's value.
+
+Ranking a set that was founded empty below older ones, in `electionId`, was weighed and not built. Sets of earlier releases must keep their rank, so it needs a new mark in the founding record.
+And it only turns the bug round: an older namesake, which drivers reject today, would then win.

@@ -59,3 +59,10 @@ Only the last rule ended the loss, and it breaks sound programs that no failover
 
 **The test** blamed the server for a write that was never sent. It now sends the credit itself if its own count of commands shows that the driver has not.
 That count relies on the default `maxAdaptiveRetries` of 2. An independent, model-run check found the test as strict: it still fails on 0.4.1. The known test has a case for transactions.
+
+## Newer drivers
+
+The known test still fails with PyMongo 4.18.2, the newest that could be installed. By reading, the driver's main line had the same test of `retrying` in December 2026, after 4.20. So no release is recommended for this.
+
+`test_such_a_bulk_write_sends_the_commands_of_a_shorter_one` now keeps the argument checked. After the same crash, the mixed bulk write and one of its insert alone send equal commands, in a transaction and outside one,
+apart from session ids and cluster times. The second must succeed, and the first must not. The table above has the price of failing both.

@@ -9,3 +9,7 @@
 **Fix.** None is possible in the server: the errors are made by the driver, after the member has died.
 
 **Test.** An expected failure, `test_node_transactions_outlast_a_crash` in `tests/clients/scenarios.py`.
+
+**Newer drivers.** That test still fails with 7.10.1 and 8.0.0, whose `decorateCommandError` is unchanged.
+
+**Weighed, and not built.** The sentinel could keep a killed member's sockets and answer with a labelled error. It would have to read TLS state and half-written replies from memory that the kill left at any instruction, and it would not help when a machine dies.

@@ -24,3 +24,14 @@ What the driver then sends is a valid plain write, or a valid command of the nex
 A later check showed that an ordinary write conflict was enough, with no error in the program: a total was 2 where its firm had 1. For these drivers a conflict, a deadlock, a time-out on a lock and the
 loss of an idle holder's locks now doom the transaction. It goes on at its snapshot, takes no further locks, and fails at the commit, which is sent only when every branch has ended.
 One that found a newer version keeps the locks that it has, so that its next try passes, as before. The cost is that a doomed transaction runs to its end. The tests are in `test_deferred_conflicts.py`.
+
+## Overload
+
+A begun transaction of these drivers now waits for a busy pool or network thread. Only the hard limits on queues and memory still refuse its commands. The test is `test_branches_under_overload.py`.
+It costs other clients some delay, by at most one long command for each open transaction.
+
+## Why the rest stays
+
+It was proposed to refuse a session's plain writes for some seconds after an abort. `tests/clients/lookalikes.js` runs two programs on the real driver. In one a late branch inserts a document after the abort.
+The other awaits everything, catches the failure and records it in the same session. Their commands are equal, apart from session ids and cluster times, and none overlap. The first insert must fail and the second must be stored.
+Node.js 7.10.1 and 8.0.0 have the same code for sessions as 7.10.0.

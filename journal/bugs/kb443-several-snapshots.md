@@ -17,3 +17,9 @@ Wrong reports fell from 18 of 1,600 to 2 of 1,600.
 **Still open.** A read that arrives after the choice, or at another member. Drivers reuse session ids, so it looks like the first read of a new session, which must see its
 client's latest writes. And no server can tell that a plain majority read was meant for a snapshot. `tests/known/test_node_driver.py` shows the first, and
 `test_a_node_snapshot_session_sees_one_snapshot` in `tests/clients/scenarios.py` the second.
+
+## The same commands
+
+`tests/clients/lookalikes.js` checks both arguments on the real driver. Two first reads that overlap send the commands of two snapshot sessions in turn, since the second takes the first one's id.
+With a read concern, a snapshot session sends the commands of a plain one without causal consistency. In each pair, only the second program must see a write that commits between the reads.
+The comparison leaves out the values of cluster times, which this driver keeps for each connection. The test of the read concern still fails with Node.js 7.10.1 and 8.0.0, whose code for sessions is unchanged.

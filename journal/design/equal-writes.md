@@ -20,9 +20,9 @@ A skip alone proved too narrow a sign, and [KB762](../bugs/kb762-retry-takes-the
 **In doubt.** A repeat passes if the first attempt was told to retry, or its connection has closed, for which it waits 1 s. It fails at once if that connection has carried a later request, which proves
 that the reply arrived. The error is 117 with `NoWritesPerformed`, so a driver that was truly retrying reports its first, honest error.
 
-**What remains.** A change of leader, or a close of the first connection, between two equal writes. The member then sees exactly a retry.
+**What remained in 0.6.0.** A change of leader, or a close of the first connection, between two equal writes. The member then sees exactly a retry.
 Logging the doubt with the result would let later leaders refuse such a repeat. That was designed and not built. Even its narrowest form, which doubts only a write whose stored
 predecessor shows a skip, refuses a true retry whose first connection is dead: any write that failed before it arrived leaves the same skip. Such a retry must get its reply, and
-programs that await their writes would pay for those that do not. So no server can end this remainder, and only the drivers can.
+programs that await their writes would pay for those that do not. That was a guess at the price, and [it was later measured](logged-skips.md).
 
 **Cost.** One hash-table entry and one of 32 locks for each numbered write of those drivers. The table keeps the last 224,000 to 448,000 sessions.
