@@ -96,6 +96,32 @@ bool WasDropped(Client& client, const Namespace& ns, const Error& error) {
          !Exists(client, ns);
 }
 
+// The collections that have another format. Unless the command waits, a running job is enough.
+std::vector<Namespace> Unmigrated(Client& client, const std::string& scope, int format,
+                                  std::string_view cluster_by, bool wait) {
+  const client::SetJobs members = wait ? client::SetJobs() : client::ListJobs(client, false);
+  const auto running = client::JobsById(members, false);
+  std::vector<Namespace> collections;
+  try {
+    collections = CollectionsIn(client, scope);
+  } catch (const Error& error) {
+    if (error.code() != Code::kNamespaceNotFound) throw;
+  }
+  std::erase_if(collections, [&](const Namespace& ns) {
+    const auto is_its = [&](const auto& job) { return client::IsOf(job.second, "migration", ns); };
+    if (std::ranges::any_of(running, is_its)) return true;
+    try {
+      const auto stats = client.Run(ns.database, Command("collStats", ns.collection).Finish());
+      return bson::ExactInteger(stats["storageFormat"]) == format &&
+             bson::Optional(stats, "clusterBy", bson::ToString).value_or("") == cluster_by;
+    } catch (const Error& error) {
+      if (error.code() != Code::kNamespaceNotFound) throw;
+      return false;  // It may have been renamed, so another listing must follow.
+    }
+  });
+  return collections;
+}
+
 bson::Document DefinitionOf(Client& client, const Namespace& ns, std::string_view name) {
   const std::vector<bson::Document> named = client::IndexesNamed(client, ns, name);
   if (named.empty()) Fail(Code::kIndexNotFound, "{} has no index named {}", ns.Full(), name);
@@ -255,22 +281,35 @@ bson::Document MigrationTask::Run(Client& client, const TaskObserver& observer, 
       observer.say(fmt::format("{} was dropped meanwhile", ns.Full()));
     }
   };
-  const std::vector<Namespace> collections = CollectionsIn(client, scope_);
-  for (std::span rest(collections); !rest.empty();) {
-    const std::span group = rest.first(docs_per_second_ != 0 ? 1 : GroupSize(client, rest));
-    rest = rest.subspan(group.size());
-    std::vector<std::pair<Namespace, std::optional<int64_t>>> jobs;
-    for (const Namespace& ns : group) {
-      unless_dropped(ns, [&] {
-        jobs.emplace_back(
-            ns, client::StartMigration(client, ns, format_, cluster_by_, docs_per_second_));
-      });
+  const auto migrate = [&](std::span<const Namespace> rest) {
+    while (!rest.empty()) {
+      const std::span group = rest.first(docs_per_second_ != 0 ? 1 : GroupSize(client, rest));
+      rest = rest.subspan(group.size());
+      std::vector<std::pair<Namespace, std::optional<int64_t>>> jobs;
+      for (const Namespace& ns : group) {
+        unless_dropped(ns, [&] {
+          jobs.emplace_back(
+              ns, client::StartMigration(client, ns, format_, cluster_by_, docs_per_second_));
+        });
+      }
+      for (const auto& job : jobs) {
+        unless_dropped(job.first, [&] {
+          result.Push(Pursue(client, job.first, job.second, goal, observer, wait).view());
+        });
+      }
     }
-    for (const auto& job : jobs) {
-      unless_dropped(job.first, [&] {
-        result.Push(Pursue(client, job.first, job.second, goal, observer, wait).view());
-      });
+  };
+  migrate(CollectionsIn(client, scope_));
+  // A rename can move a collection to a name that has had its turn, or was not listed.
+  constexpr int kMostPasses = 10;
+  for (int pass = 1; scope_.find('.') == std::string::npos; ++pass) {
+    const std::vector<Namespace> missed = Unmigrated(client, scope_, format_, cluster_by_, wait);
+    if (missed.empty()) break;
+    if (pass == kMostPasses) {
+      Fail(Code::kConflictingOperationInProgress,
+           "collections that lack {} keep appearing, such as {}", goal, missed.front().Full());
     }
+    migrate(missed);
   }
   return result.Close().Finish();
 }

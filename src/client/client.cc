@@ -14,6 +14,14 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kRetryPause = 25ms;
+constexpr auto kStatusPatience = 20s;
+
+// A member that still answers its monitor may have a thread that hangs.
+Deadline DeadlineOf(bson::View command) {
+  const std::string_view name = command.front().name;
+  const bool status = name == "listJobs" || name == "replSetGetStatus" || name == "serverStatus";
+  return status ? Clock::now() + kStatusPatience : kNoDeadline;
+}
 
 // Throws once waiting for this member has become pointless.
 void RequireUsable(const TopologyView& view, const std::string& address, bool needs_leader) {
@@ -67,8 +75,12 @@ bson::Document Client::Exchange(const std::string& address, std::string_view dat
     if (on_connect_) on_connect_();
   }
   connection->Send(message, Clock::now() + topology_->uri().selection_timeout);
+  const Deadline deadline = DeadlineOf(command);
   bson::Document reply(connection->Receive([&] {
     CheckStop();
+    if (!needs_leader && Clock::now() > deadline) {
+      Fail(Code::kExceededTimeLimit, "{} did not answer in time", address);
+    }
     RequireUsable(topology_->Current(), address, needs_leader);
   }));
   connections_[address] = std::move(connection);

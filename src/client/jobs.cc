@@ -166,6 +166,7 @@ bson::View MemberJobs::Find(int64_t id) const {
 SetJobs ListJobs(Client& client, bool with_finished) {
   const auto command = Command("listJobs", 1).Add("all", with_finished).Finish();
   SetJobs members;
+  bool leader_hangs = false;
   for (const Server& server : client.topology()->Settled().Members()) {
     MemberJobs& member = members.emplace_back(MemberJobs{server, server.error});
     if (server.role == Role::kUnreachable) continue;
@@ -179,7 +180,18 @@ SetJobs ListJobs(Client& client, bool with_finished) {
     } catch (const Error& error) {
       if (!MayRetry(error)) throw;
       member.error = error.what();
+      if (error.code() != Code::kExceededTimeLimit) continue;
+      leader_hangs |= server.role == Role::kLeader;
+      member.server.role = Role::kUnreachable;
+      member.server.error = member.error;
     }
+  }
+  if (!leader_hangs) return members;
+  // It has had time to hand over.
+  const TopologyView now = client.topology()->Current();
+  for (MemberJobs& member : members) {
+    const auto server = std::ranges::find(now.servers, member.server.address, &Server::address);
+    if (member.error.empty() && server != now.servers.end()) member.server.role = server->role;
   }
   return members;
 }

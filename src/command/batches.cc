@@ -119,10 +119,6 @@ void GetMore(Call& call) {
   const Request& request = call.request();
   const int64_t id = ToInteger(request.body.front());
   const std::string ns = request.NamespaceOf(ToString(call.arguments()["collection"]));
-  // The name alone says nothing of what such a pipeline reads.
-  if (CollectionOf(ns) != kNoCollection) {
-    call.Require(auth::Level::kRead, request.database);
-  }
   Cursors& cursors = call.service().cursors();
   const std::shared_ptr<Cursor> cursor = cursors.Borrow(id, ns, call.owner(), request.session);
   try {

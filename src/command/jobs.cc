@@ -1,4 +1,5 @@
 // Watching and steering jobs, and starting migrations.
+#include "base/disk_wait.h"
 #include "command/formats.h"
 #include "command/service.h"
 #include "command/writes.h"
@@ -11,6 +12,46 @@
 
 namespace underway::command {
 namespace {
+
+constexpr std::chrono::seconds kDiskPatience{5};
+
+[[noreturn]] void FailForDisk(Call& /*call*/) {
+  Fail(Code::kExceededTimeLimit, "the member cannot read its jobs in time: its disk may hang");
+}
+
+// Runs `next(call, read())`. Neither a network thread nor the client waits for a disk that hangs.
+template <class Read, class Next>
+void ReadRecords(Call& call, Read read, Next next) {
+  const auto records = std::make_shared<decltype(read())>();
+  try {
+    Operation from_memory;
+    from_memory.SetInline(true);
+    from_memory.AvoidDisk();
+    const Operation::Scope scope(from_memory);
+    *records = read();
+  } catch (const TooLongForInline&) {
+    Pool& pool = call.service().records_pool();
+    if (pool.queued() >= call.service().options().max_queued_requests ||
+        (pool.full() && DiskWait::Longest(Clock::now()) >= kDiskPatience)) {
+      FailForDisk(call);
+    }
+    const Done done =
+        call.AwaitSuccess([records, next](Call& call) { next(call, std::move(*records)); });
+    call.WakeAt(Clock::now() + kDiskPatience, FailForDisk);
+    return pool.Post([records, read, done] {
+      std::optional<Error> failure;
+      try {
+        *records = read();
+      } catch (const Error& error) {
+        failure = error;
+      } catch (const std::exception& unexpected) {
+        failure = Error(Code::kInternalError, unexpected.what());
+      }
+      done(failure);
+    });
+  }
+  next(call, std::move(*records));
+}
 
 // The error of an aborted build quotes stored values, which may be many, or not be text.
 bson::Document Presentable(bson::View job, bool with_duplicates) {
@@ -44,12 +85,23 @@ void AddOpenRequests(Call& call) {
   call.reply().Close();
 }
 
+struct Listing {
+  std::vector<bson::Document> jobs;
+  std::vector<std::string> expiry_held;
+  std::optional<int64_t> archive_age;
+};
+
+Listing ReadListing(member::Member& member, bool all) {
+  const auto snapshot = member.store().Current();
+  return {member.ListJobs(all), write::HeldCollections(*snapshot),
+          write::ArchiveAge(*snapshot, member.replica().clock().NowMillis())};
+}
+
 // A user sees the jobs on collections that it may monitor. A job's error can quote documents, so
 // such a job needs the right to read. Older jobs make room for newer ones.
-void ListJobs(Call& call) {
+void AddListing(Call& call, Listing listing) {
   constexpr size_t kMaxDetailedBytes = 1 << 20;
-  if (call.arguments().Flag("all")) AddOpenRequests(call);
-  std::vector<bson::Document> jobs = call.member().ListJobs(call.arguments().Flag("all"));
+  std::vector<bson::Document>& jobs = listing.jobs;
   std::erase_if(jobs, [&](const bson::Document& job) {
     const auth::Level needed = job["error"].missing() ? auth::Level::kMonitor : auth::Level::kRead;
     return !call.Allows(needed, DatabaseOf(ToString(Field(job, "ns"))));
@@ -63,14 +115,18 @@ void ListJobs(Call& call) {
   call.reply().OpenArray("jobs");
   for (const bson::Document& job : jobs) call.reply().Push(job.view());
   call.reply().Close().OpenArray("expiryHeld");
-  for (const std::string& ns : write::HeldCollections(*call.member().store().Current())) {
+  for (const std::string& ns : listing.expiry_held) {
     if (call.Allows(auth::Level::kMonitor, DatabaseOf(ns))) call.reply().Push(ns);
   }
   call.reply().Close();
-  const int64_t now_ms = call.member().replica().clock().NowMillis();
-  if (const auto age = write::ArchiveAge(*call.member().store().Current(), now_ms)) {
-    call.reply().Add("archiveAgeSeconds", *age);
-  }
+  if (listing.archive_age) call.reply().Add("archiveAgeSeconds", *listing.archive_age);
+}
+
+void ListJobs(Call& call) {
+  const bool all = call.arguments().Flag("all");
+  if (all) AddOpenRequests(call);
+  ReadRecords(
+      call, [&member = call.member(), all] { return ReadListing(member, all); }, AddListing);
 }
 
 catalog::Change ParseAction(const Arguments& arguments, catalog::JobId id) {
@@ -90,8 +146,9 @@ void RequireControl(const Call& call, auth::Level level, int64_t id, std::string
   Fail(Code::kUnauthorized, "not authorized to control job {}", id);
 }
 
-void ControlStatement(Call& call, int64_t id) {
-  const auto statements = write::ListStatements(*call.snapshot());
+void ControlStatement(Call& call, const std::vector<write::StatementProgress>& statements) {
+  call.Reauthorize();  // It may have waited for the disk.
+  const int64_t id = ToInteger(call.request().body.front());
   const auto job = std::ranges::find(statements, id, &write::StatementProgress::id);
   if (job == statements.end()) Fail(Code::kNoSuchKey, "there is no job {}", id);
   RequireControl(call, auth::Level::kEdit, id, job->ns);
@@ -107,7 +164,11 @@ void ControlStatement(Call& call, int64_t id) {
 // It takes the right that starting the job took.
 void ControlJob(Call& call) {
   const int64_t id = ToInteger(call.request().body.front());
-  if (id >= write::kFirstStatementJob) return ControlStatement(call, id);
+  if (id >= write::kFirstStatementJob) {
+    return ReadRecords(
+        call, [snapshot = call.snapshot()] { return write::ListStatements(*snapshot); },
+        ControlStatement);
+  }
   const catalog::Job* job = call.snapshot()->catalog().FindJob(id);
   if (job == nullptr) Fail(Code::kNoSuchKey, "there is no job {}", id);
   const bool build = job->kind == catalog::JobKind::kIndex;

@@ -39,7 +39,8 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
       check_pool_("check", kCheckThreads),
       disk_pool_("disk-read", kDiskThreads),
       fetches_(std::make_unique<FetchQueue>(member.store(), disk_pool_)),
-      status_pool_("status", kStatusThreads) {
+      status_pool_("status", kStatusThreads),
+      records_pool_("job-records", kStatusThreads) {
   // Cursors that hold all they may must leave room for requests. A raised limit raises the budget.
   const int64_t more_buffers = server.shared().budget_bytes - wire::SharedState().budget_bytes;
   MemoryAccount::SetBudget(std::max(MemoryAccount::kDefaultBudgetBytes,
@@ -92,6 +93,7 @@ void Service::Stop() {
   check_pool_.Stop();
   outputs_.Stop();
   status_pool_.Stop();
+  records_pool_.Stop();
   tidying_.reset();
 }
 

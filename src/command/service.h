@@ -96,6 +96,8 @@ class Service {
   Pool& check_pool() { return check_pool_; }
   // For listings of what the member is doing, which must not wait behind what they would show.
   Pool& status_pool() { return status_pool_; }
+  // For reading the records of jobs, so that a hung disk holds up no other status command.
+  Pool& records_pool() { return records_pool_; }
   query::SortOptions SortOptions(bool allow_disk_use) const;
   int64_t started_ms() const { return started_ms_; }
   Clock::time_point started() const { return started_; }
@@ -142,6 +144,7 @@ class Service {
   Pool disk_pool_;
   const std::unique_ptr<FetchQueue> fetches_;
   Pool status_pool_;
+  Pool records_pool_;
   Outputs outputs_{member_};
   std::optional<runtime::Periodic> tidying_;
 };

@@ -54,10 +54,11 @@ void RequireTransaction(const Call& call) {
 void AuthorizeCommit(const Call& call) {
   if (!call.service().options().require_login) return;
   const write::Retry id = TransactionOf(call);
-  for (const std::string& database : TransactionsOf(call).WrittenDatabases(id)) {
+  for (const auto& [database, bypassed] : TransactionsOf(call).WrittenDatabases(id)) {
+    const auth::Level level = bypassed ? auth::Level::kAdmin : auth::Level::kEdit;
     // A commit that is under way passed this check.
-    if (call.Allows(auth::Level::kEdit, database) || TransactionsOf(call).Abort(id)) {
-      call.Require(auth::Level::kEdit, database);
+    if (call.Allows(level, database) || TransactionsOf(call).Abort(id)) {
+      call.Require(level, database);
     }
   }
 }

@@ -4,9 +4,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 
 #include "auth/user.h"
 #include "base/metrics.h"
+#include "base/pool.h"
 #include "bson/fields.h"
 #include "store/store.h"
 #include "write/archive_mark.h"
@@ -81,10 +83,44 @@ void AddStore(std::string& out, const store::Statistics& store) {
       store.columns.uncovered_bytes);
 }
 
+// The gauges that may need the disk. They are left out while it hangs, so that the server's only
+// thread goes on answering.
+class StoredGauges {
+ public:
+  explicit StoredGauges(member::Member& member) : member_(member) {}
+
+  std::string Render() {
+    using namespace std::chrono_literals;
+    if (reading_.valid() && reading_.wait_for(0s) != std::future_status::ready) return "";
+    const auto task =
+        std::make_shared<std::packaged_task<std::string()>>([this] { return Read(); });
+    reading_ = task->get_future();
+    pool_.Post([task] { (*task)(); });
+    return reading_.wait_for(2s) == std::future_status::ready ? reading_.get() : "";
+  }
+
+ private:
+  std::string Read() const {
+    std::string text;
+    const int64_t now_ms = member_.replica().clock().NowMillis();
+    if (const auto age = write::ArchiveAge(*member_.store().Current(), now_ms)) {
+      AddHeader(text, "archive_age_seconds", "Since the latest time that the archive can restore.");
+      text += fmt::format("underway_archive_age_seconds {}\n", *age);
+    }
+    AddJobs(text, member_.ListJobs(false));
+    return text;
+  }
+
+  member::Member& member_;
+  std::future<std::string> reading_;
+  Pool pool_{"metrics", 1};
+};
+
 }  // namespace
 
 Server::Handler Monitoring(member::Member& member, const member::Users* users) {
-  return [&member, users](const Request& request) -> Response {
+  return [&member, users,
+          stored = std::make_shared<StoredGauges>(member)](const Request& request) -> Response {
     if (request.path == "/healthz") return {200, "alive\n"};
     if (request.path == "/readyz") {
       const replica::Status status = member.replica().status();
@@ -94,12 +130,7 @@ Server::Handler Monitoring(member::Member& member, const member::Users* users) {
     if (users != nullptr && !MayMonitor(*users, request)) return Unauthorized();
     std::string text = metrics::RenderAll();
     AddStore(text, member.store().statistics());
-    const int64_t now_ms = member.replica().clock().NowMillis();
-    if (const auto age = write::ArchiveAge(*member.store().Current(), now_ms)) {
-      AddHeader(text, "archive_age_seconds", "Since the latest time that the archive can restore.");
-      text += fmt::format("underway_archive_age_seconds {}\n", *age);
-    }
-    AddJobs(text, member.ListJobs(false));
+    text += stored->Render();
     return {200, std::move(text), "text/plain; version=0.0.4; charset=utf-8"};
   };
 }

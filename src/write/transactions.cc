@@ -55,7 +55,7 @@ struct Transactions::Session {
 
   State state = State::kBusy;
   std::deque<Turn> line;  // The first has the turn.
-  std::set<std::string> written_databases;
+  std::map<std::string, bool> written_databases;
   Clock::time_point used = began;
   bool committed = false;
   size_t bytes = 0;
@@ -197,10 +197,10 @@ bool Transactions::AwaitsCommit(const Retry& id) {
   return session != nullptr && session->abortable();
 }
 
-std::set<std::string> Transactions::WrittenDatabases(const Retry& id) {
+std::map<std::string, bool> Transactions::WrittenDatabases(const Retry& id) {
   const Guard guard(*this);
   const Session* const session = Find(id);
-  return session != nullptr ? session->written_databases : std::set<std::string>();
+  return session != nullptr ? session->written_databases : std::map<std::string, bool>();
 }
 
 // Null only for a commit, if the transaction is not open here.
@@ -294,7 +294,8 @@ void Transactions::RunStatements(const TaskPtr& task) {
   if (!task->session) {
     task->session = Enter(*request.retry, /*commits=*/false);
     const Guard guard(*this);
-    task->session->written_databases.insert(request.ns.substr(0, request.ns.find('.')));
+    task->session->written_databases[request.ns.substr(0, request.ns.find('.'))] |=
+        std::ranges::any_of(request.statements, &Statement::bypasses_validator);
   }
   Transaction& transaction = *task->session->transaction;
   std::vector<StatementResult>& results = task->outcome.results;

@@ -10,6 +10,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -60,7 +61,8 @@ class Transactions {
   // Whether it is open, and its commit has not begun.
   bool AwaitsCommit(const Retry& id);
   // The databases to which it has sent writes.
-  std::set<std::string> WrittenDatabases(const Retry& id);
+  // Each says whether a write there bypassed validators.
+  std::map<std::string, bool> WrittenDatabases(const Retry& id);
   // The snapshot with the transaction's writes. Throws kNoSuchTransaction unless it is open.
   std::shared_ptr<const store::Snapshot> Read(const Retry& id);
   // As Writer::Write. `request.retry` names the transaction.
