@@ -7,3 +7,5 @@ An independent, model-run check of 0.6.0 found it. After `mongorestore --drop --
 **Fix.** A `drop` or a `create` on MongoDB restarts that collection's copy.
 
 **Test.** `test_a_collection_that_returns_with_its_uuid_is_copied_again` in `tests/e2e/mirrors/test_outdated_knowledge.py`.
+
+The original script passed as it was. Once a mirror needed consent to block other databases, its set-up got `--accept blocking-others`, and it passed again.

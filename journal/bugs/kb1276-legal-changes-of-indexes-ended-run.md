@@ -11,3 +11,5 @@ once.
 
 **Test.** `test_a_unique_index_may_get_a_twin` and `test_a_dropped_index_refuses_no_document_during_anothers_build` in
 `tests/e2e/mirrors/test_one_collections_trouble.py`.
+
+The original script passed as it was. Once a mirror needed consent to block other databases, its set-up got `--accept blocking-others`, and it passed again.

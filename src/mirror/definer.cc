@@ -28,9 +28,19 @@ Listing Definer::ListOriginals(bool in_pause) {
   return originals;
 }
 
+// MongoDB cannot fence a change of the catalog, so what an earlier process had asked it to create
+// may still appear.
+std::set<std::string> Definer::NamesInDoubt() {
+  if (target_.set().is_underway) return {};
+  std::set<std::string> names = contents_.names;
+  for (const auto& [ns, copy] : List(target_, control_.scope)) names.erase(ns);
+  return names;
+}
+
 void Definer::Match(bool in_pause) {
   const Clock::time_point began = Clock::now();
   if (!in_pause) target_.CheckNothingUndone();  // A force breaks no connection.
+  if (!in_doubt_) in_doubt_ = NamesInDoubt();
   const auto save = [this] { SaveContents(); };
   const auto on_move = [this](const std::string& ns) {
     indexer_.NoteMove(ns);
@@ -43,7 +53,7 @@ void Definer::Match(bool in_pause) {
   copier_.SetPairs(matched.pairs);
   may_have_strays_ &= indexer_.running();
   const auto is_free = [&](const std::string& ns) {
-    return !may_have_strays_ && !originals.contains(ns);
+    return !may_have_strays_ && !originals.contains(ns) && !in_doubt_->contains(ns);
   };
   if (std::erase_if(contents_.names, is_free) != 0 ||
       !std::ranges::equal(contents_.pairs, copier_.Pairs(), {}, &Pair::target_uuid,

@@ -39,6 +39,7 @@ class Definer {
 
  private:
   Listing ListOriginals(bool in_pause);
+  std::set<std::string> NamesInDoubt();
   void SaveContents();
 
   Link& source_;
@@ -50,6 +51,7 @@ class Definer {
   Indexer& indexer_;
   const Display& display_;
   Deadline match_at_;
+  std::optional<std::set<std::string>> in_doubt_;
   std::optional<Listing> committed_;  // The source's last listing.
   bool may_have_strays_ = false;      // A build makes its collection again if that has just gone.
   bool postponed_ = false;

@@ -1,7 +1,11 @@
 """A mirror destroys only what is its own."""
 
+import threading
+
 import pytest
+from harness import TIMEOUT
 from mongodb import MongoSet
+from relay import relay
 
 
 @pytest.mark.parametrize("end", ["finish", "discard"])
@@ -57,3 +61,27 @@ def test_an_id_that_only_the_target_takes_for_anothers_deletes_nothing(make_set,
     source.client.shop.c.delete_one({"_id": ids[1]})
     mirror.start().following().finish()
     assert list(target.client.shop.c.find()) == [{"_id": ids[0]}]
+
+
+def test_a_view_that_a_killed_run_creates_late_is_still_its_own(make_set, make_mirror):
+    """KB1457"""
+    source, target = make_set(1, name="old"), make_set(1, kind=MongoSet)
+    source.client.shop.c.insert_one({})
+    asked = threading.Event()
+
+    def answer(request, forward):
+        return asked.set() if b"viewOn" in request else forward(request)
+
+    with relay(target.members[0], answer) as address:
+        uris = (source.uri, f"mongodb://{address}/?directConnection=true")
+        first = make_mirror(source, target, uris=uris).start().following()
+        source.client.shop.create_collection("late", viewOn="c")
+        asked.wait(TIMEOUT)
+        first.kill()
+    source.client.shop.late.drop()
+    mirror = make_mirror(source, target).start()
+    source.client.shop.later.insert_one({})
+    mirror.wait_until(target.client.shop.later.find_one)
+    target.client.shop.create_collection("late", viewOn="c")
+    mirror.finish()
+    assert "late" not in target.client.shop.list_collection_names()
