@@ -14,13 +14,19 @@ constexpr uint64_t kSmallDeleteBytes = 1 << 20;
 constexpr uint64_t kSmallCopyBytes = 1 << 10;
 constexpr auto kReportDelay = std::chrono::seconds(1);
 
+// Such a delete cannot be made smaller, so it takes the room of several seconds.
+bool Overdraws(const Footprint& write, const replica::Room& room) {
+  return !write.grows && write.documents == 1 && room.copies != 0 && write.copies > room.copies;
+}
+
 bool Fits(const Footprint& write, const Footprint& others, const replica::Room& room) {
   const auto within = [](uint64_t own, uint64_t more, uint64_t small, uint64_t most) {
     return own <= small || own + more <= most;
   };
   if (write.grows) return within(write.bytes, others.bytes, kSmallGrowthBytes, room.writes);
   return within(write.bytes, others.bytes, kSmallDeleteBytes, room.deletes) &&
-         within(write.copies, others.copies, kSmallCopyBytes, room.copies);
+         within(write.copies, others.copies, kSmallCopyBytes,
+                Overdraws(write, room) ? room.deletes : room.copies);
 }
 
 }  // namespace
@@ -43,8 +49,14 @@ std::optional<Error> DiskRoom::Admit(const Footprint& write, const replica::Room
     sum_.copies -= admitted_.front().second.copies;
   }
   if (!Fits(write, sum_, room)) throw Wait{0, "waiting for disk space"};
-  admitted_.emplace_back(now + kReportDelay, write);
-  sum_ += write;
+  Footprint counted = write;
+  if (Overdraws(write, room)) {
+    if (now < overdrawn_until_) throw Wait{0, "waiting for disk space"};
+    overdrawn_until_ = now + kReportDelay * static_cast<int64_t>(write.copies / room.copies);
+    counted.copies = 0;  // Smaller deletes go on meanwhile.
+  }
+  admitted_.emplace_back(now + kReportDelay, counted);
+  sum_ += counted;
   return std::nullopt;
 }
 

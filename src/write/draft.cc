@@ -271,7 +271,7 @@ size_t Draft::PatchedBytes() const {
 Footprint Draft::footprint(bool in_pieces) const {
   if (edits_.empty() || piece_writer_ != nullptr) return {};
   const uint64_t times = in_pieces ? 2 : 1;
-  Footprint sum{.bytes = times * LoggedBytes()};
+  Footprint sum{.bytes = times * LoggedBytes(), .documents = edits_.size()};
   for (const Edit& edit : edits_) {
     sum += {edit.document.bytes().size() + edit.entry_bytes,
             basis_.rules->collection().keeps_images ? times * edit.details.size() : 0,

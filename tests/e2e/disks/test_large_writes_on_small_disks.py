@@ -76,6 +76,22 @@ def test_a_delete_whose_images_do_not_fit_is_refused_and_a_smaller_one_runs(make
         shop.scans.drop()
 
 
+def test_one_large_document_with_images_can_be_deleted_from_a_full_disk(make_set):
+    members = make_set(1, ["--cache-mb", 16], start=False)
+    [member] = members.members
+    with own_disk(member, 500):
+        shop = members.start().client.shop
+        shop.create_collection("scans", changeStreamPreAndPostImages={"enabled": True})
+        sizes = [3_000_000] + [40_000] * 1000
+        shop.scans.insert_many({"_id": i, "pdf": os.urandom(n)} for i, n in enumerate(sizes))
+        member.stop()
+        members.start()
+        fill(member.dir / "other")
+        shop = member.client.shop
+        wait_until(lambda: refuses_inserts(shop.scans), "a refusal")
+        wait_until(lambda: shop.scans.delete_one({"_id": 0}).deleted_count, "the delete to pass")
+
+
 @pytest.fixture
 def lone(make_set):
     members = make_set(1, SMALL_ATOMIC, start=False)
