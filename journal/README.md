@@ -43,6 +43,7 @@ The lists below say what each design note decided.
 - [Telling a retry from an equal write](design/equal-writes.md): A repeated number is doubted only in a session that has skipped one, and then passes only if its first attempt may have failed.
 - [Fencing late statements](design/listing-fence.md): A statement that may be older than a listing of jobs is refused, and only a live client sends it again.
 - [Bounding the work of one document](design/bounded-work.md): The leader adds up a document's entries over all indexes, and refuses a write past 64 MiB.
+- [Logging that a session has skipped a number](design/logged-skips.md): A skipped `txnNumber` is logged, so that any leader refuses an equal write with that number.
 
 ## Queries
 

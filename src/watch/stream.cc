@@ -247,7 +247,7 @@ size_t Stream::Park() {
     chunk_.reset();
   }
   size_t bytes = spec_.pipeline.bytes().size() + spec_.let.bytes().size();
-  if (decoder_) bytes += chunk_->bytes() / chunk_.use_count() + decoder_->bytes();
+  if (decoder_) bytes += chunk_->bytes() / std::max(chunk_.use_count(), 1L) + decoder_->bytes();
   for (const auto& [token, event] : ready_) bytes += event.bytes().size();
   return bytes;
 }
