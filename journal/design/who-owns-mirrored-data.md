@@ -21,7 +21,7 @@ A block changes only by compare-and-set on its epoch, and every success and ever
 | A late lift on MongoDB | Record each attempt, and seal nothing while one is unanswered | Writing MongoDB's own record of the mode might give a true condition. It was not tried, since it would change the private state of a user's live server |
 
 [KB1150](../bugs/kb1150-one-block-for-two-mirrors.md) had rejected a list of holders, because a finished mirror would hold the block for good after a lift by hand.
-Letting any lift void all holds removes that objection. If the oplog no longer reaches back to a hold, the hold is void too, and the block needs consent.
+Letting any lift void all holds removes that objection. If the oplog no longer reaches back to a hold, the hold counts only with consent. At first it was void, which was [KB1454](../bugs/kb1454-a-short-oplog-ended-the-way-back.md).
 
 Discarding a way back keeps the old copy, since the new set may have lost or dropped its own by then. The way back's list of collections is kept
 under the block's name, because the next way back would otherwise take the collections that it made for another application's.

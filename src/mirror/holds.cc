@@ -47,6 +47,7 @@ struct Ledger {
 
   int64_t revision = 0;
   std::vector<Hold> holds;
+  std::vector<Hold> unproven;  // The oplog has a gap since they stood. They count only after Vouch.
   std::vector<Request> unanswered;
   // Not stored: what Load found, and a cluster time just before.
   bool mode_is_on = false;
@@ -66,6 +67,7 @@ void Fields(Request& request, auto&& field) {
 void Fields(Ledger& ledger, auto&& field) {
   field("revision", ledger.revision);
   field("holds", ledger.holds);
+  field("unproven", ledger.unproven);
   field("unanswered", ledger.unanswered);
 }
 
@@ -98,13 +100,16 @@ Ledger Load(Link& link) {
   Ledger ledger = Stored(link, "linearizable");
   ledger.now = link.CommittedTime();
   ledger.mode_is_on = ModeIsOn(link);
-  std::erase_if(ledger.holds, [&](const Hold& hold) {
-    return hold.stood_at != 0 &&
-           (!ledger.mode_is_on || ModeSince(link, hold.stood_at) != History::kUnbroken);
-  });
-  for (Hold& hold : ledger.holds) {
-    if (hold.stood_at != 0) hold.stood_at = std::max(hold.stood_at, ledger.now);
-  }
+  const auto judge = [&](Hold hold, bool proven) {
+    if (hold.stood_at == 0) return ledger.holds.push_back(std::move(hold));
+    const History history = ledger.mode_is_on ? ModeSince(link, hold.stood_at) : History::kLifted;
+    proven &= history == History::kUnbroken;
+    if (history == History::kLifted || (!proven && IsUnsealed(hold.block))) return;
+    hold.stood_at = std::max(hold.stood_at, ledger.now);
+    (proven ? ledger.holds : ledger.unproven).push_back(std::move(hold));
+  };
+  for (Hold& hold : std::exchange(ledger.unproven, {})) judge(std::move(hold), false);
+  for (Hold& hold : std::exchange(ledger.holds, {})) judge(std::move(hold), true);
   if (!ledger.mode_is_on || ledger.CountNeedingMode() != 0) return ledger;
   WriteBlock cause;  // A request that came after its hold was lifted, or else an operator.
   for (const Request& request : ledger.unanswered) cause = request.block.value_or(cause);
@@ -276,9 +281,18 @@ History ModeSince(Link& link, uint64_t time) {
   return reaches ? History::kUnbroken : History::kUnknown;
 }
 
+void Vouch(Link& link, const std::function<bool(const WriteBlock&)>& applies) {
+  Update(link, [&](Ledger& ledger) {
+    const auto vouched = [&](const Hold& hold) { return applies(hold.block); };
+    std::ranges::copy_if(ledger.unproven, std::back_inserter(ledger.holds), vouched);
+    return std::erase_if(ledger.unproven, vouched) != 0;
+  });
+}
+
 void Adopt(Link& link, const WriteBlock& block, bool in_its_place) {
   Update(link, [&](Ledger& ledger) {
     if (ledger.Find("") == nullptr || ledger.Find(block.name) != nullptr) return false;
+    std::erase_if(ledger.unproven, [&](const Hold& hold) { return hold.block.name == block.name; });
     if (in_its_place) ledger.Erase("");
     ledger.holds.push_back({block, ledger.now});
     return true;

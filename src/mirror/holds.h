@@ -25,6 +25,8 @@ void LiftAll(Link& link, const std::function<bool(const std::vector<WriteBlock>&
 bool Stands(Link& link, const WriteBlock& block);
 // Notes that the holds still stand, which only the oplog can show, before the oplog moves on.
 void Renew(Link& link);
+// Takes an operator's word for those holds that the oplog could no longer speak for.
+void Vouch(Link& link, const std::function<bool(const WriteBlock&)>& applies);
 
 // A block waits for open transactions and stalls all writes, even if its caller dies. This ends
 // those with an `unwanted` name. With Underway it does nothing.

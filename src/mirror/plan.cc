@@ -4,6 +4,7 @@
 
 #include "mirror/abort.h"
 #include "mirror/departure.h"
+#include "mirror/holds.h"
 #include "mirror/schema.h"
 #include "mirror/trials.h"
 #include "mirror/users.h"
@@ -157,6 +158,12 @@ void Check(Link& source, Link& target, const Options& options, Plan& plan) {
     }
     CheckRoom(target, copies, plan);
     ChooseBlock(target, plan.control);
+    if (!plan.control.guarded() && FindBlock(target, "")) {
+      plan.notes.push_back(
+          fmt::format("If this is a way back, and the target has refused writes ever since the "
+                      "move, its oplog may be too short to show that. Then give --accept {}.",
+                      kUnknownBlock));
+    }
     if (originals.empty()) plan.notes.emplace_back("The source has no such collections yet.");
   }
   Rivals rivals;
@@ -241,6 +248,10 @@ Plan MakePlan(Link& source, Link& target, const Options& options, bool thorough)
   }
   RequireConditionalBlocks(source);
   RequireConditionalBlocks(target);
+  if (!target.set().is_underway && options.consents.contains(kUnknownBlock)) {
+    const Control asked{.scope = scope};
+    holds::Vouch(target, [&](const WriteBlock& block) { return asked.Moves(block.scope); });
+  }
   Plan plan{.last = LoadControl(target),
             .control = {.id = Hex(RandomBytes(12)),
                         .source_id = source.set().id,

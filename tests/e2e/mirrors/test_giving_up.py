@@ -59,6 +59,17 @@ def test_a_block_that_is_set_again_by_hand_is_no_mirrors(old, new, make_mirror, 
     assert old.client.shop.c.find_one("live")
 
 
+@from_mongodb
+def test_an_operator_can_vouch_for_a_block_that_is_older_than_the_oplog(old, new, make_mirror):
+    move(make_mirror, old, new)
+    # As it looks to a leader that joined after the move.
+    old.client.admin.underway_mirror.update_one({"_id": "pause"}, {"$set": {"holds.0.stoodAt": 1}})
+    new.client.shop.c.insert_one({})
+    assert "--accept unknown-block" in fails(make_mirror(new, old), "check")
+    assert_equal(move(make_mirror, new, old, "--accept", "unknown-block"))
+    assert writers(old, new) == [old]
+
+
 def test_a_rehearsal_with_a_way_back_leaves_nothing_behind(old, new, make_mirror):
     old.client.shop.c.create_index("at", expireAfterSeconds=3600)
     before, collections = contents(old.client.shop), list(old.client.shop.list_collections())

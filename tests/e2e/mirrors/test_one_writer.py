@@ -166,15 +166,17 @@ def test_a_block_that_arrives_after_its_finish_has_failed_is_void(old, new, make
 
 
 def test_abort_lifts_a_block_that_reached_mongodb_late(mongodb, new, make_mirror):
-    direct = make_mirror(mongodb, new)
+    direct, failed = make_mirror(mongodb, new), threading.Event()
 
     def before(command):
         if command.get("global"):
             mirror.kill()
             direct.command("abort")
+            failed.wait(TIMEOUT)
 
     with watched_mirror(make_mirror, mongodb, new, before) as mirror:
         assert mirror.try_finish().returncode == 1
+        failed.set()
     direct.command("abort")
     assert writers(mongodb, new) == [mongodb]
 

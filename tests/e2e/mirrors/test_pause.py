@@ -145,13 +145,13 @@ def test_a_move_of_one_firm_does_not_finish_beside_a_running_out(make_set, make_
         if "setWriteBlock" in command and not outputs:
             outputs.append(held_output(source))
 
+    if begins == "before the finish":  # A move that is running could see its first name.
+        outputs.append(held_output(source))
     with (
         ThreadPoolExecutor(1) as pool,
         watched_mirror(make_mirror, source, target, before, "--where", '{"firm": 1}') as mirror,
     ):
-        if begins == "before the finish":
-            outputs.append(held_output(source))
-        else:
+        if begins == "just before the pause":
             assert "a $out began" in mirror.try_finish().stderr
             mirror.wait_until(lambda: mirror.status()["activity"] == "following")
         finish = pool.submit(mirror.finish)

@@ -1,0 +1,86 @@
+"""What a mirror cannot make safe, since MongoDB's block has no limit, condition or pass."""
+
+import subprocess
+import threading
+import time
+
+from bson import decode_iter
+from harness import BINARY, TIMEOUT
+from known_bugs import known_bug
+from locked_set import key_flags
+from mirror_tools import BODY_OFFSET, watched_mirror
+from mongodb import MongoSet
+from relay import relay
+from write_blocks import lift_by_hand, move, writers
+
+LIMIT = 10
+
+
+@known_bug("KB1208", "no process is left to lift MongoDB's block")
+def test_the_pause_of_mongodb_ends_at_its_limit(make_set, make_mirror):
+    old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    paused = threading.Event()
+
+    def answer(request, forward):
+        if not next(decode_iter(request[BODY_OFFSET:])).get("global"):
+            return forward(request)
+        finish.kill()
+        mirror.kill()
+        forward(request)
+        return paused.set()
+
+    with relay(old.members[0], answer) as address:
+        uris = (f"mongodb://{address}/?directConnection=true", new.uri)
+        mirror = make_mirror(old, new, uris=uris).start().following()
+        command = [BINARY, "mirror", "finish", *mirror.ends, "--max-pause-seconds", str(LIMIT)]
+        with subprocess.Popen(command) as finish:
+            paused.wait(TIMEOUT)
+    time.sleep(LIMIT + 2)
+    assert writers(old)
+
+
+@known_bug("KB1091", "a late block lands on MongoDB, and stays until the next abort")
+def test_a_block_that_reaches_mongodb_late_is_void(make_set, make_mirror):
+    old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    failed = threading.Event()
+
+    def before(command):
+        if command.get("global"):
+            mirror.kill()
+            make_mirror(old, new).command("abort")
+            failed.wait(TIMEOUT)
+
+    with watched_mirror(make_mirror, old, new, before) as mirror:
+        mirror.try_finish()
+        failed.set()
+    assert writers(old)
+
+
+@known_bug("KB1194", "an idle application under the mirror's own login is not seen")
+def test_the_mirrors_own_login_cannot_write_after_the_finish(make_set, make_mirror, tmp_path):
+    old = make_set(1, ["--keyFile", key_flags(tmp_path / "key")[1]], kind=MongoSet)
+    new = make_set(1, name="new")
+    old.new_client().admin.command("createUser", "ops", pwd="secret", roles=["root"])
+    old.client_options |= {"username": "ops", "password": "secret"}
+    uris = (old.uri.replace("://", "://ops:secret@"), new.uri)
+    make_mirror(old, new, uris=uris).start().following().try_finish()
+    assert len(writers(old, new)) == 1
+
+
+@known_bug("KB1251", "a write that is on its way to MongoDB outlasts a lift by hand")
+def test_a_way_backs_late_write_leaves_live_mongodb_alone(make_set, make_mirror):
+    old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
+    move(make_mirror, old, new)
+
+    def answer(request, forward):
+        if next(decode_iter(request[BODY_OFFSET:])).get("delete") == "c":
+            lift_by_hand(old)
+        return forward(request)
+
+    with relay(old.members[0], answer) as address:
+        uris = (new.uri, f"mongodb://{address}/?directConnection=true")
+        back = make_mirror(new, old, uris=uris).start().following()
+        new.client.shop.c.delete_one({})
+        back.exit_code()
+    assert old.client.shop.c.find_one()
