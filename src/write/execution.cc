@@ -160,11 +160,11 @@ std::optional<Outcome> Execution::Stop(const Error& reason) {
 }
 
 void Execution::OnLong() {
-  if (request_.may_refuse && outcome_.position == 0 && services_.pool.Overloaded(request_.client)) {
+  if (request_.may_refuse && outcome_.position == 0 && LongPool().Overloaded(request_.client)) {
     if (TryHold()) outcome_.overloaded = true;
     return Finish(std::nullopt);
   }
-  MoveTo(services_.pool);
+  MoveTo(LongPool());
 }
 
 // It keeps the permit only on its way to the pool of large writes, where nothing waits for one.
@@ -183,12 +183,11 @@ void Execution::StepWithPermit() {
 
 void Execution::MoveTo(Pool& pool) {
   in_large_pool_ = &pool == &services_.large_pool;
+  in_batch_pool_ = &pool == &services_.batches;
   RunIn(pool);
 }
 
-void Execution::Resume() {
-  pacer_ || in_large_pool_ ? MoveTo(services_.pool) : Resumable::Resume();
-}
+void Execution::Resume() { pacer_ || in_large_pool_ ? MoveTo(LongPool()) : Resumable::Resume(); }
 
 // Why a statement that is too large to be atomic must fail, if it must.
 std::optional<Error> Execution::RefusalOfJob() const {
@@ -395,6 +394,8 @@ bool Execution::Step(Draft* offered) {
     }
     if (!result && results.empty()) {
       if (draft.borrows()) return false;
+      searches_ = true;
+      if (in_batch_pool_) throw TooLongForInline{};
       Planned planned{std::move(action), draft.basis().snapshot->position()};
       RunPlanned(draft, planned);
       return false;

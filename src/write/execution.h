@@ -85,6 +85,7 @@ class Execution final : public Resumable {
   void Resume() override;
   void OnLong() override;
   void MoveTo(Pool& pool);
+  Pool& LongPool() const { return searches_ ? services_.pool : services_.batches; }
   std::shared_ptr<Execution> Share() {
     return std::static_pointer_cast<Execution>(shared_from_this());
   }
@@ -107,6 +108,8 @@ class Execution final : public Resumable {
   std::unique_ptr<Planned> large_;  // On its way to the pool of large writes.
   std::optional<Pacer> pacer_;      // Once the request has shown itself to be large.
   size_t unpaced_weight_ = 0;
+  bool searches_ = false;  // One of its statements has needed a plan.
+  bool in_batch_pool_ = false;
   bool in_large_pool_ = false;
   bool was_outrun_ = false;  // Then its drafts follow.
   int lost_commits_ = 0;     // Of this statement.
