@@ -413,6 +413,7 @@ void Call::Finish(std::optional<Error> error) {
   EndWait();
   AuditOutcome(*this, error);
   hold_.reset();
+  work_.reset();
   if (error) error = ForDrivers(*error);
   if (service_.lingers() && request_.command != nullptr && request_.command->kind == Kind::kWrite &&
       client_.driver.resends()) {

@@ -148,6 +148,8 @@ class Call : public std::enable_shared_from_this<Call> {
   void AskToResend() { asks_to_resend_ = true; }
   // Keeps it until the reply.
   void Keep(replica::HandoverNotice::Hold hold) { hold_ = std::move(hold); }
+  // Likewise. Queued work holds only a weak pointer, so that a request which has ended frees it.
+  void Own(std::shared_ptr<const void> work) { work_ = std::move(work); }
 
   // What is known of other writes with its txnNumber.
   write::Sharing sharing() const { return sharing_; }
@@ -210,6 +212,7 @@ class Call : public std::enable_shared_from_this<Call> {
   Position position_ = 0;
   bson::Builder reply_;
   replica::HandoverNotice::Hold hold_;
+  std::shared_ptr<const void> work_;
 
   uint64_t wait_ = 0;  // Counts the waits that have ended, so that a late result is recognized.
   std::optional<ListedCalls::iterator> listing_;

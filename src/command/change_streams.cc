@@ -169,7 +169,10 @@ void ReplyWithBatch(Call& call, int64_t id, const std::shared_ptr<Cursor>& curso
   const wire::SharedState& buffers = call.service().server().shared();
   fetch->lacks_room = [&buffers] { return buffers.OverBudget(); };
   const auto charge = std::make_shared<BatchCharge>(buffers);
-  const Done answer = call.AwaitSuccess([id, cursor, loan, fetch, charge](Call& call) {
+  call.Own(cursor);
+  const std::weak_ptr<Cursor> owned = cursor;
+  const Done answer = call.AwaitSuccess([id, owned, loan, fetch, charge](Call& call) {
+    const std::shared_ptr<Cursor> cursor = owned.lock();
     watch::Batch& batch = fetch->batch;
     call.Reauthorize();  // The events may be from after a right was taken away.
     if (id != 0 && batch.count == 0 && !call.service().topology().Current()->advertised()) {

@@ -266,7 +266,7 @@ void Outputs::Run(Call& call) {
   call.op().SetInline(false);
   // It keeps the call, and so its operation.
   const Done done = call.Await<std::optional<Error>>(
-      [task, writer](Call& call, const std::optional<Error>& error) {
+      [from = task->from, writer](Call& call, const std::optional<Error>& error) {
         // A commit or a rename goes on when the time to wait for it has run out.
         const bool late = error && error->code() == Code::kMaxTimeMSExpired;
         call.set_may_have_effect(late || writer->has_committed());
@@ -276,12 +276,15 @@ void Outputs::Run(Call& call) {
             .OpenArray("firstBatch")
             .Close()
             .Add("id", int64_t{0})
-            .Add("ns", task->from)
+            .Add("ns", from)
             .Close();
         call.set_snapshot(call.member().store().Current());
         AwaitWriteConcern(call);
       });
-  pool_.Post([task, writer, done] {
+  call.Own(task);
+  pool_.Post([queued = std::weak_ptr(task), writer, done] {
+    const std::shared_ptr<const Task> task = queued.lock();
+    if (!task) return;
     const std::optional<Error> error = Perform(*task, *writer);
     writer->Abort();
     done(error);

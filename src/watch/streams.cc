@@ -57,7 +57,9 @@ void Streams::Fill(const std::shared_ptr<Fetch>& fetch) {
     const Operation::Scope scope(*fetch->op);
     fetch->batch.lean = fetch->lacks_room();
     fetch->batch.awaits_room = false;
-    more = fetch->stream->Fill(fetch->batch, *fetch->op);
+    const std::shared_ptr<Stream> stream = fetch->stream.lock();
+    if (!stream) Fail(Code::kInterrupted, "the request has been answered");
+    more = stream->Fill(fetch->batch, *fetch->op);
   } catch (const Error& error) {
     return end(error);
   } catch (const std::exception& unexpected) {
@@ -100,8 +102,9 @@ void Streams::Watch() {
 }
 
 bool Streams::IsDue(Fetch& fetch, Clock::time_point now) const try {
-  if (stopping_ || now >= fetch.until || fetch.op->killed()) return true;
-  return fetch.batch.awaits_room ? !fetch.lacks_room() : fetch.stream->HasWork();
+  const std::shared_ptr<Stream> stream = fetch.stream.lock();
+  if (!stream || stopping_ || now >= fetch.until || fetch.op->killed()) return true;
+  return fetch.batch.awaits_room ? !fetch.lacks_room() : stream->HasWork();
 } catch (const Error&) {
   return true;  // Fill meets it again.
 }

@@ -16,9 +16,9 @@ class Streams {
  public:
   // One request for a batch.
   struct Fetch {
-    std::shared_ptr<Stream> stream;
-    Operation* op = nullptr;  // Must last until `done` is called.
-    Deadline until;           // Then the batch may be empty.
+    std::weak_ptr<Stream> stream;  // Gone once its request has ended.
+    Operation* op = nullptr;       // Must last until `done` is called.
+    Deadline until;                // Then the batch may be empty.
     Batch batch;
     std::function<bool()> lacks_room;  // For a large reply. Called on any thread.
     Done done;                         // Called on any thread.

@@ -1,8 +1,13 @@
 """Short requests wait for no long one, and a long one keeps to its time limit."""
 
 import contextlib
+import re
+import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
+import gridfs
 import pymongo
 import pytest
 from harness import underway, wait_until
@@ -74,6 +79,14 @@ def test_a_costly_batch_waits_for_its_turn_within_its_time_limit(shop, long_read
         list(shop.aggregate([*numbers, {"$count": "n"}], batchSize=0, maxTimeMS=2000))
 
 
+def test_small_batches_pass_long_statements(shop):
+    with running(
+        shop.client, lambda: shop.c.delete_many(NEVER, hint="_id_", comment="long"), THREADS
+    ):
+        shop.lines.insert_many({"n": i} for i in range(100))
+        gridfs.GridFSBucket(shop).upload_from_stream("scan", bytes(300_000))
+
+
 def test_defining_a_view_keeps_to_its_time_limit(shop):
     def define(count, **options):
         stage = {"groupBy": "$a", "boundaries": [{"$add": [i, SLOW]} for i in range(count)]}
@@ -107,12 +120,14 @@ def test_validators_do_not_use_up_the_memory_for_patterns(shop):
 
 
 def test_a_long_list_of_required_names_keeps_to_the_time_limit(shop):
-    shop.lists.insert_one({"rows": [{}] * 500_000})
-    row = {"not": {"required": [f"n{i}" for i in range(100_000)]}}
+    shop.lists.insert_one({"rows": [{"b": 1}] * 100_000})
+    row = {"not": {"required": [f"n{i}" for i in range(500_000)]}}
+    began = time.monotonic()
     with refused(TIME_LIMIT):
         shop.lists.find_one(
             {"$jsonSchema": {"properties": {"rows": {"items": row}}}}, max_time_ms=1000
         )
+    assert time.monotonic() - began < 15
 
 
 def test_planning_long_disjunctions_takes_little_time(shop):
@@ -120,6 +135,24 @@ def test_planning_long_disjunctions_takes_little_time(shop):
     shop.command(
         "createIndexes", "wide", indexes=[{"key": {"f0": 1, f"g{i}": 1}} for i in range(12)]
     )
-    conditions = [{"$or": [{"f0": 1000 * i + j} for j in range(100)]} for i in range(20)]
-    with pymongo.timeout(20):
+    conditions = [{"$or": [{"f0": i} for i in range(35)]}] * 50
+    with pymongo.timeout(15):
         assert shop.wide.find_one({"$and": conditions}) is None
+
+
+def test_a_request_that_times_out_in_a_queue_frees_its_pipeline(members, shop):
+    def resident_mib():
+        status = Path(f"/proc/{members.members[0].process.pid}/status").read_text()
+        return int(re.search(r"VmRSS:\s+(\d+) kB", status)[1]) >> 10
+
+    def long_merge():
+        stages = [{"$match": NEVER}, {"$merge": uuid.uuid4().hex}]
+        shop.c.aggregate(stages, hint="_id_", comment="long")
+
+    large = [{"$documents": [{"pad": bytes(10 << 20)}]}, {"$merge": "late"}]
+    with running(shop.client, long_merge, 8):
+        before = resident_mib()
+        for _ in range(70):
+            with refused(TIME_LIMIT):
+                shop.aggregate(large, maxTimeMS=100)
+        assert resident_mib() - before < 500  # A sanitizer holds up to 256 MiB that were freed.
