@@ -86,6 +86,34 @@ def test_a_pause_on_mongodb_leaves_the_block_of_one_that_passed_meanwhile(
             old.client[name].c.insert_one({})
 
 
+@pytest.mark.parametrize("ending", ["fails", "is aborted"])
+def test_mongodb_reopens_after_a_pause_that_does_not_pass(make_set, make_mirror, ending):
+    old, one = make_set(1, kind=MongoSet), make_set(1, name="one")
+    for name in ("first", "second"):
+        old.client[name].c.insert_one({})
+    consent = ("--accept", "blocking-others")
+    second = make_mirror(old, make_set(1, name="two"), "--db", "second", *consent)
+    second.start().following()
+    mode, paused = old.client.config.user_writes_critical_sections, []
+
+    def before(command):
+        if "listCollections" in command and not paused and mode.find_one():
+            paused.append(True)
+            first.kill()
+            if ending == "is aborted":
+                make_mirror(old, one).command("abort")
+
+    with watched_mirror(make_mirror, old, one, before, "--db", "first", *consent) as first:
+        assert first.try_finish().returncode == 1
+    assert paused
+    for name in ("first", "second"):
+        old.client[name].c.insert_one({})
+    second.finish()
+    assert_equal(second, "second")
+    with refused(BLOCKED):
+        old.client.second.c.insert_one({})
+
+
 def test_check_names_every_user_whom_mongodb_does_not_block(make_set, make_mirror, tmp_path):
     source = make_set(1, ["--keyFile", key_flags(tmp_path / "key")[1]], kind=MongoSet)
     target = make_set(1, name="new")
