@@ -7,6 +7,7 @@
 #include "bson/fields.h"
 #include "cli/commands.h"
 #include "cli/json_argument.h"
+#include "cli/statement_runs.h"
 #include "write/statement_record.h"
 
 namespace underway::cli {
@@ -119,12 +120,20 @@ bson::Document DeleteTask::Run(Client& client, const TaskObserver& observer, boo
 
   // The reply comes only at the end, so a second client waits for it. A job outlives that client.
   std::optional<int64_t> id;
-  bson::Document reply;
+  int64_t changed = 0;
   bool joins = false;
+  std::optional<StatementRuns> runs;
   client.Retry([&] {
+    // A second run would undo what others have written since the first.
+    if (const std::optional<bson::Document> run = runs ? runs->Find() : std::nullopt) {
+      changed = ToInteger(Field(*run, "docsChanged"));
+      if (!IsTruthy((*run)["atomic"])) id = ToInteger(Field(*run, "id"));
+      return;
+    }
     id = RunningJob(client, ns_, digest);
     joins = id.has_value();
     if (joins) return;
+    if (!runs) runs.emplace(client, ns_, digest);
     std::packaged_task<bson::Document(std::stop_token)> send(
         [&, leader = client.Leader(), topology = client.topology()](const std::stop_token& stop) {
           return Client(topology, stop).RunOn(leader, ns.database, command);
@@ -134,12 +143,11 @@ bson::Document DeleteTask::Run(Client& client, const TaskObserver& observer, boo
     while (!id && sent.wait_for(kPoll) != std::future_status::ready) {
       id = RunningJob(client, ns_, digest);
     }
-    if (!id) reply = ReplyOf(sent);
+    if (!id) changed = ToInteger(Field(ReplyOf(sent), update_ ? "nModified" : "n"));
   });
 
   bson::Builder entry = Command("ns", ns_);
   if (!id) {
-    const int64_t changed = ToInteger(Field(reply.view(), update_ ? "nModified" : "n"));
     observer.say(fmt::format("{} {} documents at once.", update_ ? "Updated" : "Deleted", changed));
     return OnlyJob(entry.Add("done", true).Finish());
   }

@@ -336,6 +336,7 @@ bool Execution::List(Draft& draft, const Statement& statement, const StatementRe
   StatementProgress progress{.verb = request_.verb,
                              .ns = request_.ns,
                              .collection = draft.basis().collection(),
+                             .digest = StatementDigest(statement, request_.let),
                              .visited = result.matched + upserted,
                              .matched = result.matched,
                              .modified = result.modified + upserted,

@@ -4,6 +4,7 @@ import json
 
 import pytest
 from harness import underway
+from relay import relay
 from statement_tools import ROWS, SMALL_ATOMIC, counts, load, slow_one
 
 UNMARKED = '{"raised": {"$exists": false}}'
@@ -63,3 +64,24 @@ def test_an_update_that_does_not_bear_repeating_is_refused(shared_set, db, query
     result = underway("update", db.c.full_name, query, update, "--uri", shared_set.uri, check=False)
     assert result.returncode != 0 and "twice" in result.stderr
     assert db.c.find_one() == {"_id": 1, "n": 0, "lines": [0, 0]}
+
+
+@pytest.mark.parametrize("change", [[], ['{"$set": {"state": "open"}}']])
+def test_a_statement_whose_reply_is_lost_runs_once(make_set, change):
+    members = make_set(1)
+    invoices = members.client.shop.c
+    invoices.insert_many({"_id": n, "state": "draft"} for n in range(10))
+    paid = []
+
+    def lose_first_reply(request, forward):
+        reply = forward(request)
+        if b"runAsJob" not in request or paid or invoices.find_one({"state": "draft"}):
+            return reply
+        paid.append(invoices.replace_one({"_id": 7}, {"state": "paid"}, upsert=True))
+        return None
+
+    with relay(members.members[0], lose_first_reply) as address:
+        uri = f"mongodb://{address}/?directConnection=true"
+        result = underway("update" if change else "delete", "shop.c", "{}", *change, "--uri", uri)
+    assert "10 documents" in result.stdout + result.stderr
+    assert invoices.distinct("_id", {"state": "paid"}) == [7]
