@@ -63,10 +63,11 @@ class ChangesTest : public testing::Test {
 };
 
 TEST_F(ChangesTest, AChangeIsJudgedAfterOneThatFailedButWasLogged) {
-  const Position before = member_.replica().applied();
   log_disk_full = true;
   ExpectNoRoom();
   ExpectNoRoom();
+  // Not sooner, since a new leader may still be committing entries of its own.
+  const Position before = member_.replica().status().committed;
 
   std::future<ChangeOutcome> repeated;
   // While this step lasts, the first change can commit but not be applied.
