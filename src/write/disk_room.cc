@@ -9,10 +9,14 @@ namespace underway::write {
 namespace {
 
 constexpr uint64_t kSmallGrowthBytes = 4 << 20;
+// The members' margins go by the size of the log, and so cover no more than this of entries.
+constexpr uint64_t kSmallEntryBytes = 64 << 10;
 // Such deletes pass on any disk, since nothing else could free it.
 constexpr uint64_t kSmallDeleteBytes = 1 << 20;
 constexpr uint64_t kSmallCopyBytes = 1 << 10;
 constexpr auto kReportDelay = std::chrono::seconds(1);
+// A report shows index entries only once they are applied.
+constexpr auto kEntriesDelay = std::chrono::seconds(8);
 
 // Such a delete cannot be made smaller, so it takes the room of several seconds.
 bool Overdraws(const Footprint& write, const replica::Room& room) {
@@ -23,7 +27,10 @@ bool Fits(const Footprint& write, const Footprint& others, const replica::Room& 
   const auto within = [](uint64_t own, uint64_t more, uint64_t small, uint64_t most) {
     return own <= small || own + more <= most;
   };
-  if (write.grows) return within(write.bytes, others.bytes, kSmallGrowthBytes, room.writes);
+  if (write.grows) {
+    const uint64_t small = write.entry_bytes <= kSmallEntryBytes ? kSmallGrowthBytes : 0;
+    return within(write.bytes, others.bytes, small, room.writes);
+  }
   return within(write.bytes, others.bytes, kSmallDeleteBytes, room.deletes) &&
          within(write.copies, others.copies, kSmallCopyBytes,
                 Overdraws(write, room) ? room.deletes : room.copies);
@@ -44,9 +51,10 @@ std::optional<Error> DiskRoom::Admit(const Footprint& write, const replica::Room
   if (auto refusal = RefusalFor(write, room)) return refusal;
   const std::lock_guard lock(mutex_);
   const Deadline now = Clock::now();
-  for (; !admitted_.empty() && admitted_.front().first <= now; admitted_.pop_front()) {
-    sum_.bytes -= admitted_.front().second.bytes;
-    sum_.copies -= admitted_.front().second.copies;
+  for (; !admitted_.empty() && admitted_.begin()->first <= now;
+       admitted_.erase(admitted_.begin())) {
+    sum_.bytes -= admitted_.begin()->second.bytes;
+    sum_.copies -= admitted_.begin()->second.copies;
   }
   if (!Fits(write, sum_, room)) throw Wait{0, "waiting for disk space"};
   Footprint counted = write;
@@ -55,7 +63,9 @@ std::optional<Error> DiskRoom::Admit(const Footprint& write, const replica::Room
     overdrawn_until_ = now + kReportDelay * static_cast<int64_t>(write.copies / room.copies);
     counted.copies = 0;  // Smaller deletes go on meanwhile.
   }
-  admitted_.emplace_back(now + kReportDelay, counted);
+  admitted_.emplace(
+      now + (write.grows && write.entry_bytes > kSmallEntryBytes ? kEntriesDelay : kReportDelay),
+      counted);
   sum_ += counted;
   return std::nullopt;
 }

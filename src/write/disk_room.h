@@ -5,7 +5,7 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -18,14 +18,16 @@ namespace underway::write {
 // About what a write adds to each member's log and store, before it frees anything.
 struct Footprint {
   uint64_t bytes = 0;
-  uint64_t copies = 0;     // Of those: whole documents in a delete's images and stored reply.
-  bool grows = false;      // It inserts or updates.
-  uint64_t documents = 0;  // Zero if they were not counted.
+  uint64_t copies = 0;       // Of those: whole documents in a delete's images and stored reply.
+  bool grows = false;        // It inserts or updates.
+  uint64_t documents = 0;    // Zero if they were not counted.
+  uint64_t entry_bytes = 0;  // Of `bytes`: index entries, of which the log shows nothing.
 
   Footprint& operator+=(const Footprint& other) {
     bytes += other.bytes;
     copies += other.copies;
     documents += other.documents;
+    entry_bytes += other.entry_bytes;
     grows |= other.grows;
     return *this;
   }
@@ -42,7 +44,7 @@ class DiskRoom {
 
  private:
   std::mutex mutex_;
-  std::deque<std::pair<Deadline, Footprint>> admitted_;
+  std::multimap<Deadline, Footprint> admitted_;
   Footprint sum_;
   Deadline overdrawn_until_;  // By a document whose copies are more than a second's room.
 };

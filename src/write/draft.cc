@@ -273,6 +273,7 @@ Footprint Draft::footprint(bool in_pieces) const {
   const uint64_t times = in_pieces ? 2 : 1;
   Footprint sum{.bytes = times * LoggedBytes(), .documents = edits_.size()};
   for (const Edit& edit : edits_) {
+    sum.entry_bytes += edit.entry_bytes;
     sum += {edit.document.bytes().size() + edit.entry_bytes,
             basis_.rules->collection().keeps_images ? times * edit.details.size() : 0,
             edit.kind != Kind::kDelete};

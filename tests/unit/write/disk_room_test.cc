@@ -20,6 +20,15 @@ TEST(DiskRoomTest, AWriteWaitsForTheReportsOfThoseBeforeIt) {
   EXPECT_THROW(admit_many(), Wait);
 }
 
+TEST(DiskRoomTest, SmallWritesWithLargeIndexEntriesAddUp) {
+  DiskRoom disks;
+  const auto admit_many = [&] {
+    for (int i = 0; i < 1000; ++i)
+      disks.Admit({.bytes = kMiB, .grows = true, .entry_bytes = kMiB}, {.writes = 10 * kMiB});
+  };
+  EXPECT_THROW(admit_many(), Wait);
+}
+
 TEST(DiskRoomTest, OnlyASmallDeleteWithoutCopiesPassesOnAnyDisk) {
   EXPECT_FALSE(RefusalFor({.bytes = kMiB}, {0, 0, 0}));
   EXPECT_TRUE(RefusalFor({.bytes = kMiB, .copies = kMiB}, {0, 10 * kMiB, 0}));
