@@ -59,7 +59,7 @@ test-e2e: underway python mongodb older-release
 	@tools/install-packages.sh browser
 	$(PYTEST) --durations=10 -m "$(MARKS)" $(TESTS)
 
-# The issues of docs/known-issues.md. Each test must fail.
+# The README's known issues. Each test must fail.
 test-known: underway python
 	$(PYTEST) tests/known
 

@@ -103,6 +103,7 @@ The lists below say what each design note decided.
 - [Updates of large documents](design/large-updates.md): Their blocks are reused, and their copies remain.
 - [Pushing back](design/overload.md): A queue is limited to what its measured rate clears in the delay allowed.
 - [A getMore that may be short or long](design/long-turns.md): A `getMore` begins as short, and waits in place for a turn once it proves long.
+- [Strict JSON](design/strict-json.md): A strict parser reads the text, and one pass then checks Extended JSON's wrappers.
 
 ## Moving data
 
