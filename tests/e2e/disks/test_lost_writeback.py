@@ -38,7 +38,7 @@ def test_verifying_repairs_a_hole_that_release_0_6_0_left(make_set, release_0_6_
         members.start()
     assert not disk.rule.exists(), "no writeback failed"
 
-    verify = ["index", "verify", "shop.scans", "--uri", members.uri]
+    verify = ["index", "verify", "--uri", members.uri]
     wait_until(lambda: underway(*verify, check=False).returncode == 0, "the repair")
-    assert any((holed.dir / "damaged").iterdir())
+    assert "the store is damaged" in holed.log()
     assert list(holed.client.shop.scans.find(sort=["_id"])) == scans
