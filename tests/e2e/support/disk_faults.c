@@ -54,7 +54,7 @@ int sync_file_range(int fd, off64_t offset, off64_t size, unsigned int flags) {
     return NEXT(sync_file_range)(fd, offset, size, flags);
   }
   static const char kHole[4096];
-  NEXT(pwrite)(fd, kHole, sizeof kHole, offset + size - (off64_t)sizeof kHole);
+  NEXT(pwrite)(fd, kHole, sizeof kHole, offset + size / 4);  // Before the bytes that a retry writes.
   errno = ENOSPC;
   return -1;
 }
