@@ -12,6 +12,11 @@ using Verb = effect::Details::Verb;
 
 constexpr size_t kLeastSharedBytes = 16 << 10;
 
+size_t ShareOf(size_t bytes, const auto& shared) {
+  const size_t holders = shared.use_count();
+  return holders > 1 ? bytes / holders : bytes;
+}
+
 void RequireFit(bool fits) {
   if (!fits) Fail(Code::kDataCorruptionDetected, "the pieces of a large change do not fit");
 }
@@ -72,10 +77,9 @@ void Decoder::TakeBack() {
 }
 
 size_t Decoder::bytes() const {
-  size_t bytes = patched_.size() + entry_->memory.bytes() / entry_.use_count();
-  if (part_) bytes += part_->memory.bytes() / part_.use_count();
-  for (const auto& [piece, owner] : pieces_)
-    bytes += piece.size() / std::max(owner.use_count(), 1L);
+  size_t bytes = patched_.size() + ShareOf(entry_->memory.bytes(), entry_);
+  if (part_) bytes += ShareOf(part_->memory.bytes(), part_);
+  for (const auto& [piece, owner] : pieces_) bytes += ShareOf(piece.size(), owner);
   return bytes;
 }
 
