@@ -13,6 +13,7 @@
 #include "command/mirroring.h"
 #include "command/service.h"
 #include "command/transactions.h"
+#include "command/users.h"
 #include "expr/utf8.h"
 #include "member/member.h"
 #include "query/profile.h"
@@ -149,7 +150,10 @@ void Call::TurnAway() {
 member::Member& Call::member() const { return service_.member(); }
 
 bool Call::Allows(auth::Level level, std::string_view database) const {
-  return !service_.options().require_login || (user_ && Includes(user_->LevelOn(database), level));
+  if (!service_.options().require_login) return true;
+  if (!user_ || !Includes(user_->LevelOn(database), level)) return false;
+  used_rights_.Add(level, database);
+  return true;
 }
 
 void Call::Require(auth::Level level, std::string_view database) const {
@@ -214,6 +218,36 @@ void Call::Reauthorize() {
     user_ = std::move(user);
   }
   for (const auto& [level, database] : std::exchange(required_, {})) Require(level, database);
+}
+
+bool Call::IsRevoked(const auth::User* now) const {
+  if (!user_ || now == user_.get() || !service_.options().require_login) return false;
+  if (request_.command->need == Need::kNothing) return false;
+  return now == nullptr || now->uuid != user_->uuid || !used_rights_.AllHeldBy(*now);
+}
+
+void Call::InterruptIfRevoked() {
+  if (!user_ || TakesEffect()) return;
+  const std::optional<auth::User> now = FindUser(*this, user_->database, user_->name);
+  if (IsRevoked(now ? &*now : nullptr)) Interrupt();
+}
+
+// A change was judged when it was logged, and its client must still learn whether it took effect.
+void Call::Withhold(std::optional<Error>& error) {
+  if (TakesEffect() && !error) {
+    const std::string message = reply_.FinishBytes();
+    StartReply({});
+    const size_t header_bytes = reply_.size() - sizeof(int32_t);
+    return AddWithoutErrorDetails(reply_,
+                                  bson::View(std::string_view(message).substr(header_bytes)));
+  }
+  const Code code = error ? error->code() : Code::kUnauthorized;
+  const bool undecided = TakesEffect() && write::EndsRequest(code);
+  if (!error && request_.command->name == "getMore") {  // Its next batch would leave a gap.
+    service_.cursors().Close(ToInteger(request_.body.front()));
+  }
+  if (error && code == Code::kUnauthorized) return;
+  error = Error(undecided ? code : Code::kUnauthorized, kRevoked);
 }
 
 void Call::RunIn(Pool& pool, Step step) { Enter(pool, std::move(step), false); }
@@ -411,6 +445,8 @@ Error Call::ForDrivers(const Error& error) const {
 
 void Call::Finish(std::optional<Error> error) {
   EndWait();
+  // Whatever it has read is no newer than the user that is fetched here.
+  if (listing_ && IsRevoked(client_.CurrentUser().get())) Withhold(error);
   AuditOutcome(*this, error);
   hold_.reset();
   work_.reset();

@@ -21,6 +21,7 @@
 #include "base/pool.h"
 #include "bson/builder.h"
 #include "command/request.h"
+#include "command/revocation.h"
 #include "command/rights.h"
 #include "replica/handover_notice.h"
 #include "runtime/event_loop.h"
@@ -64,6 +65,9 @@ class Call : public std::enable_shared_from_this<Call> {
   void Sever();
   // From any thread: interrupts a read, and has its driver send it to another member.
   void TurnAway();
+  // For a visitor: interrupts a call that changes nothing, if its user has lost a right that it
+  // used.
+  void InterruptIfRevoked();
   // From any thread. kNoDeadline unless it waits for a pool's thread.
   Clock::time_point QueuedSince() const { return claimed_ ? kNoDeadline : queued_at_.load(); }
 
@@ -191,6 +195,8 @@ class Call : public std::enable_shared_from_this<Call> {
   bool TakesEffect() const;
   void StartReply(std::string buffer);
   Error ForDrivers(const Error& error) const;
+  bool IsRevoked(const auth::User* now) const;
+  void Withhold(std::optional<Error>& error);
   void Finish(std::optional<Error> error);
   void DescribeFailure(const Error& error);
   void Measure() const;
@@ -206,6 +212,7 @@ class Call : public std::enable_shared_from_this<Call> {
   bson::Document unread_fields_;  // See Request::Unread.
   std::shared_ptr<const auth::User> user_;
   mutable Rights required_;
+  mutable UsedRights used_rights_;
   Position authorized_at_ = 0;
   Operation op_;
   std::shared_ptr<const store::Snapshot> snapshot_;

@@ -21,7 +21,7 @@ constexpr std::chrono::seconds kDiskPatience{5};
 
 // Runs `next(call, read())`. Neither a network thread nor the client waits for a disk that hangs.
 template <class Read, class Next>
-void ReadRecords(Call& call, Read read, Next next) {
+void ReadRecords(Call& call, const Read& read, Next next) {
   const auto records = std::make_shared<decltype(read())>();
   try {
     Operation from_memory;

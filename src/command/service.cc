@@ -59,6 +59,9 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
     cursors_.Expire(Clock::now());
     topology_->Tick();
     ReleaseHungClients();
+    if (options_.require_login) {
+      ForEachCall([](int32_t /*operation_id*/, Call& call) { call.InterruptIfRevoked(); });
+    }
     read_relief_.Tick();
     snapshot_relief_.Tick();
     unconfirmed_logins_.Confirm();

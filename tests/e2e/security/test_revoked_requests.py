@@ -1,0 +1,136 @@
+"""A request that outlasts a right of its user is ended, and tells that user nothing more."""
+
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import TIMEOUT, wait_until
+from locked_set import ROOT, key_flags
+from refusals import refused
+
+UNAUTHORIZED = 13
+LOSSES = pytest.mark.parametrize("loss", [("dropUser", {}), ("updateUser", {"roles": []})])
+LONG_ZERO = {"$reduce": {"input": {"$range": [0, 10**6]}, "initialValue": "$zero", "in": "$$value"}}
+SLOW = {"$expr": {"$eq": [LONG_ZERO, 1]}}
+INDEX = {"key": {"n": 1}, "name": "n_1", "unique": True}
+
+
+@pytest.fixture(scope="module")
+def members(make_module_set, tmp_path_factory):
+    members = make_module_set(1, ["--auth", *key_flags(tmp_path_factory.mktemp("key") / "key")])
+    with members.new_client() as stranger:
+        stranger.admin.command("createUser", "root", pwd=ROOT["password"], roles=["admin"])
+    members.client_options |= ROOT
+    return members
+
+
+class Shop:
+    """A new database, as the set's administrator and as its own see it."""
+
+    def __init__(self, members):
+        name = uuid.uuid4().hex
+        self.root = members.client[name]
+        self.root.c.insert_many({"zero": 0, "n": i} for i in range(10_000))
+        self.root.command("createUser", "ana", pwd="secret-word", roles=["admin"])
+        self.ana = members.new_client(username="ana", password="secret-word", authSource=name)[name]
+        self.pool = ThreadPoolExecutor(8)
+
+    def waiting(self, verb):
+        listed = self.root.client.admin.command("currentOp")["inprog"]
+        return sum(verb in each.get("command", {}) for each in listed)
+
+    def send(self, db, command, **options):
+        verb = next(iter(command))
+        before = self.waiting(verb)
+        reply = self.pool.submit(db.command, command, **options)
+        wait_until(lambda: self.waiting(verb) > before)
+        return reply
+
+    def revoke(self, loss):
+        self.root.command(loss[0], "ana", **loss[1])
+
+
+@pytest.fixture
+def shop(members):
+    shop = Shop(members)
+    yield shop
+    members.client.admin.command("killAllSessions", [])
+    shop.pool.shutdown()
+
+
+@LOSSES
+@pytest.mark.parametrize(
+    "command",
+    [
+        {"find": "c", "filter": SLOW},
+        {"aggregate": "c", "pipeline": [{"$match": SLOW}], "cursor": {}},
+        {"distinct": "c", "key": "n", "query": SLOW},
+        {"validate": "c", "docsPerSecond": 1},
+    ],
+)
+def test_a_running_read_is_ended(shop, command, loss):
+    reply = shop.send(shop.ana, command)
+    shop.revoke(loss)
+    with refused(UNAUTHORIZED):
+        reply.result(TIMEOUT)
+
+
+@LOSSES
+def test_a_queued_search_for_duplicates_shows_no_later_document(shop, loss):
+    for _ in range(4):
+        shop.send(shop.root, {"validate": "c", "docsPerSecond": 1})
+    reply = shop.send(shop.ana, {"findDuplicates": "c", "index": INDEX})
+    shop.revoke(loss)
+    shop.root.c.insert_many({"n": "later"} for _ in range(2))
+    admin = shop.root.client.admin
+    for each in admin.command({"currentOp": 1, "command.validate": "c"})["inprog"]:
+        admin.command("killOp", op=each["opid"])
+    with refused(UNAUTHORIZED):
+        reply.result(TIMEOUT)
+
+
+@LOSSES
+def test_the_error_of_a_waiting_stream_quotes_no_later_document(shop, loss):
+    pipeline = [{"$changeStream": {}}, {"$addFields": {"n": {"$toInt": "$fullDocument.n"}}}]
+    session = shop.ana.client.start_session()
+    opened = shop.ana.command("aggregate", "c", pipeline=pipeline, cursor={}, session=session)
+    more = {"getMore": opened["cursor"]["id"], "collection": "c", "maxTimeMS": 10**6}
+    reply = shop.send(shop.ana, more, session=session)
+    shop.revoke(loss)
+    shop.root.c.insert_one({"n": "later"})
+    with refused(UNAUTHORIZED):
+        reply.result(TIMEOUT)
+
+
+@LOSSES
+def test_the_error_of_a_waiting_build_quotes_no_later_document(members, shop, loss):
+    reply = shop.send(shop.ana, {"createIndexes": "c", "indexes": [INDEX], "docsPerSecond": 1})
+    [job] = wait_until(lambda: members.client.admin.command("listJobs")["jobs"])
+    shop.revoke(loss)
+    shop.root.c.insert_many({"n": "later"} for _ in range(2))
+    members.client.admin.command("controlJob", job["id"], action="limit", docsPerSecond=0)
+    with refused(UNAUTHORIZED):
+        reply.result(TIMEOUT)
+
+
+def test_a_user_that_drops_itself_learns_that_it_did(shop):
+    shop.ana.command("dropUser", "ana")
+    assert shop.root.command("usersInfo")["users"] == []
+
+
+def test_a_commit_needs_the_right_with_which_it_bypassed_a_validator(shop):
+    shop.root.create_collection("checked", validator={"n": 1})
+    with shop.ana.client.start_session() as session:
+        session.start_transaction()
+        shop.ana.checked.insert_one({}, bypass_document_validation=True, session=session)
+        shop.revoke(("updateUser", {"roles": ["readWrite"]}))
+        with refused(UNAUTHORIZED):
+            session.commit_transaction()
+    assert shop.root.checked.find_one() is None
+
+
+def test_a_monitor_gets_every_batch_of_a_list_of_collections(members, shop):
+    shop.root.create_collection("d")
+    members.client.admin.command("createUser", "eye", pwd="secret-word", roles=["clusterMonitor"])
+    db = members.new_client(username="eye", password="secret-word")[shop.root.name]
+    assert [each["name"] for each in db.list_collections(cursor={"batchSize": 1})] == ["c", "d"]
