@@ -116,6 +116,7 @@ The lists below say what each design note decided.
 
 - [Changing the members' key](design/changing-the-key.md): A member also accepts a second key, so the key changes in three rounds of restarts.
 - [Logins without a leader](design/logins-without-a-leader.md): A member without a leader reads changes to users from the unapplied end of its log.
+- [Rights are checked at the reply](design/rights-at-reply.md): Rights are checked again in one place, before any reply or error leaves.
 
 ## Measuring and testing
 

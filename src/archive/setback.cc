@@ -6,6 +6,9 @@
 namespace underway::archive {
 namespace {
 
+constexpr int64_t kTwoTicksMs = 3000;
+constexpr int64_t kOutage = INT64_MAX / 2;  // No setback has this size.
+
 // The places where the set's clock passed one time.
 class Crossings {
  public:
@@ -22,10 +25,18 @@ class Crossings {
     const bool stands = std::exchange(stamp_ms_, stamp->wall_ms) == stamp->wall_ms;
     const int64_t now_ms = effect::SetbackOf(payload).value_or(stands ? clock_ms_ : stamp_ms_);
     if (clock_ms_ < time_ms_ && time_ms_ <= now_ms) {
-      (now_ms - clock_ms_ <= kLongestStepMs ? shown_ : skipped_).push_back(entry.position - 1);
+      const bool shows = now_ms - clock_ms_ <= kLongestStepMs;
+      if (shown_.empty()) {
+        in_doubt_ |= unproved_jump_ms_.has_value();
+        if (!shows) unproved_jump_ms_ = entry.term == term_ ? now_ms - clock_ms_ : kOutage;
+      }
+      (shows ? shown_ : skipped_).push_back(entry.position - 1);
       in_doubt_ |= follows_late;
     }
+    if (unproved_jump_ms_ && std::abs(clock_ms_ - now_ms - *unproved_jump_ms_) <= kTwoTicksMs)
+      unproved_jump_ms_.reset();
     clock_ms_ = now_ms;
+    term_ = entry.term;
   }
 
   // A time that the clock jumped over, and also showed, was when it showed it.
@@ -55,6 +66,10 @@ class Crossings {
   Position last_;
   int64_t clock_ms_;
   int64_t stamp_ms_ = 0;
+  Term term_ = 0;
+  // A step over the time was an outage, unless one leader made it and a setback of its size
+  // followed.
+  std::optional<int64_t> unproved_jump_ms_;
   bool late_ = false;
   bool in_doubt_ = false;
   std::vector<Position> shown_, skipped_;

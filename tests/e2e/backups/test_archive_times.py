@@ -57,6 +57,20 @@ def test_a_time_that_the_clock_showed_twice_is_refused_and_no_other(make_set, tm
     assert notes(archive.restore(make_set, after)) == list(range(6))
 
 
+@pytest.mark.timed
+def test_an_outage_is_not_taken_for_a_jump_that_a_setback_undid(make_set, tmp_path):
+    members, member = one_member_with_a_clock(make_set)
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        member.stop()
+        time.sleep(5)
+        began, during = time.time(), instant()
+        members.start().client.shop.notes.insert_one({})
+        shift_clock(member, round(began - time.time()) - 3)
+        members.client.shop.notes.insert_one({})
+        archive.reach()
+    assert "cannot tell when" in archive.refusal(during)
+
+
 def test_an_archiver_fetches_the_log_that_it_lacks_before_its_newest_base(make_set, tmp_path):
     members = make_set(1)
     with Archive(tmp_path / "archive", members.uri, "--base-hours", str(1 / 3600)) as archive:

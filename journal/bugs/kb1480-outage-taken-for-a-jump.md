@@ -1,0 +1,6 @@
+# KB1480: a later setback spoilt a restore to a time in an outage
+
+A model-run tester of the fixes for archives found it. The fix of KB1321 caused it. The restore exited with 0, and had writes that began after its time.
+
+Any step of over 5 s was taken for a jump of the clock, so the place where a wrong clock later showed the time won. A step now counts as a jump only if one leader made it, and a setback of the same size, within 3 s, followed.
+Otherwise the restore is refused. A set that was frozen with no election for just as long as a later setback still passes for a jump. `test_an_outage_is_not_taken_for_a_jump_that_a_setback_undid` shows the fix.
