@@ -1,0 +1,51 @@
+"""Requests within the stated limits that are refused, or cost far more than their size."""
+
+from pathlib import Path
+
+from known_bugs import known_bug, outcome
+
+
+@known_bug("KB1411", "a transaction with long _ids is always refused as an overload")
+def test_an_idle_leader_takes_a_transaction_within_the_limits(make_set):
+    client = make_set(1).client
+    pages = client.web.pages
+    for field in "abc":
+        pages.create_index(field)
+    # They take 15.8 MiB.
+    pages.insert_many(
+        {"_id": f"{n:08}" + "u" * 122, "a": 1, "b": 1, "c": 1} for n in range(100_000)
+    )
+
+    def change():
+        with client.start_session() as session, session.start_transaction():
+            update = {"$set": {"a": 2, "b": 2, "c": 2}}
+            return pages.update_many({}, update, session=session).modified_count
+
+    assert outcome(change) == 100_000
+
+
+@known_bug("KB1294", "an updateMany of half the stated size is refused as too large")
+def test_a_statement_of_105_mib_runs_with_images(make_set):
+    db = make_set(1).client.shop
+    db.create_collection("c", changeStreamPreAndPostImages={"enabled": True})
+    for _ in range(11):
+        db.c.insert_many({"pad": "x" * 10_000} for _ in range(1000))
+    assert outcome(lambda: db.c.update_many({}, {"$inc": {"n": 1}}).modified_count) == 11_000
+
+
+@known_bug("KB1248", "a join with a view stores a document once for each element of its array")
+def test_a_join_with_a_small_view_writes_little(make_set):
+    members = make_set(1)
+    db = members.client.shop
+    db.payouts.insert_many({"invoices": list(range(n, 20_000, 20))} for n in range(20))  # 180 KB.
+    db.payouts.create_index("invoices")
+    db.command("create", "unsent", viewOn="payouts", pipeline=[{"$match": {"sent": None}}])
+    db.invoices.insert_many({"_id": n} for n in range(1000))
+
+    def written_mib():
+        return int(Path(f"/proc/{members.members[0].process.pid}/io").read_text().split()[3]) >> 20
+
+    before = written_mib()
+    join = {"from": "unsent", "localField": "_id", "foreignField": "invoices", "as": "in"}
+    list(db.invoices.aggregate([{"$lookup": join}, {"$project": {"n": {"$size": "$in"}}}]))
+    assert written_mib() - before < 100
