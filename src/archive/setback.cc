@@ -30,11 +30,13 @@ class Crossings {
         in_doubt_ |= unproved_jump_ms_.has_value();
         if (!shows) unproved_jump_ms_ = entry.term == term_ ? now_ms - clock_ms_ : kOutage;
       }
+      if (!shows && skipped_.empty()) skipped_to_ms_ = now_ms;
       (shows ? shown_ : skipped_).push_back(entry.position - 1);
       in_doubt_ |= follows_late;
     }
     if (unproved_jump_ms_ && std::abs(clock_ms_ - now_ms - *unproved_jump_ms_) <= kTwoTicksMs)
       unproved_jump_ms_.reset();
+    reentered_ |= now_ms < skipped_to_ms_;
     clock_ms_ = now_ms;
     term_ = entry.term;
   }
@@ -47,7 +49,7 @@ class Crossings {
            "{} is out of range: the set's clocks went back, and had come to {}",
            FormatInstant(time_ms_), FormatInstant(clock_ms_));
     }
-    if (places.size() != 1 || in_doubt_) FailUnknown();
+    if (places.size() != 1 || in_doubt_ || (shown_.empty() && reentered_)) FailUnknown();
     return places.front();
   }
 
@@ -70,6 +72,8 @@ class Crossings {
   // A step over the time was an outage, unless one leader made it and a setback of its size
   // followed.
   std::optional<int64_t> unproved_jump_ms_;
+  int64_t skipped_to_ms_ = 0;
+  bool reentered_ = false;  // The clock went back into that step, which may thus have been a jump.
   bool late_ = false;
   bool in_doubt_ = false;
   std::vector<Position> shown_, skipped_;
@@ -80,7 +84,8 @@ class Crossings {
 std::optional<Position> LastBeforeSetbackTime(const Folder& folder, const Contents& contents,
                                               const Base& base, int64_t time_ms) {
   const std::vector<const Slice*> log = contents.LogAfter(base.point);
-  std::optional<int64_t> stood_ms;  // The stamps' time in the last setback past `time_ms`.
+  const int64_t passed_ms = contents.LogAfter(base.point, time_ms).back()->time_ms;
+  std::optional<int64_t> stood_ms;  // The stamps' time in the last setback past `passed_ms`.
   // Release 0.6.0 noted no setbacks. One shows as a stamp that stands through three slices.
   std::map<int64_t, int> unexplained;
   std::set<int64_t> explained;
@@ -93,13 +98,11 @@ std::optional<Position> LastBeforeSetbackTime(const Folder& folder, const Conten
       has_exact_stamp |= !effect::HasLateStamp(entry.payload.bytes());
       const std::optional<int64_t> setback = effect::SetbackOf(entry.payload.bytes());
       if (setback) explained.insert(stamp_ms);
-      if (setback && *setback < time_ms) stood_ms = stamp_ms;
+      if (setback && *setback < passed_ms) stood_ms = stamp_ms;
     }
-    if (has_exact_stamp) ++unexplained[stamp_ms];
+    if (has_exact_stamp && !explained.contains(stamp_ms)) ++unexplained[stamp_ms];
   }
-  std::erase_if(unexplained, [&](const auto& each) {
-    return each.second < 2 || explained.contains(each.first);
-  });
+  std::erase_if(unexplained, [](const auto& each) { return each.second < 2; });
   if (!stood_ms && unexplained.empty()) return std::nullopt;
 
   Crossings crossings(base, time_ms);

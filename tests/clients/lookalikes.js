@@ -68,16 +68,19 @@ const cases = {
       await inSnapshot(client, (session) => read(notes, session));
     };
     const onUsedConnections = async (program) => {
-      const commands = await record(async (client, notes) => {
-        const used = new Set();
-        client.on("commandSucceeded", (event) => used.add(event.connectionId));
-        while (used.size < 2) {
-          await client.withSession((session) =>
-            Promise.all([read(notes, session), read(notes, session)]),
-          );
-        }
-        await program(client, notes);
-      }, { maxPoolSize: 2 });
+      const commands = await record(
+        async (client, notes) => {
+          const used = new Set();
+          client.on("commandSucceeded", (event) => used.add(event.connectionId));
+          while (used.size < 2) {
+            await client.withSession((session) =>
+              Promise.all([read(notes, session), read(notes, session)]),
+            );
+          }
+          await program(client, notes);
+        },
+        { maxPoolSize: 2 },
+      );
       return commands.slice(-2);
     };
     return [await onUsedConnections(together), await onUsedConnections(inTurn)];
@@ -92,12 +95,15 @@ const cases = {
   // KB290. The caller puts another set at the address. Only the second program means that set.
   namesake: async () => {
     const insert = (_, notes) => notes.insertOne({ _id: 1 });
-    const strayed = await record(async (client, notes) => {
-      await notes.findOne();
-      console.log("connected");
-      await once(process.stdin, "data");
-      await insert(client, notes);
-    }, { heartbeatFrequencyMS: 500 });
+    const strayed = await record(
+      async (client, notes) => {
+        await notes.findOne();
+        console.log("connected");
+        await once(process.stdin, "data");
+        await insert(client, notes);
+      },
+      { heartbeatFrequencyMS: 500 },
+    );
     return [strayed.slice(-1), await record(insert)];
   },
 };

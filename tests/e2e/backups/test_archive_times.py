@@ -4,7 +4,7 @@ import time
 
 import pytest
 from archive_tools import Archive, instant
-from harness import underway, wait_until
+from harness import BINARY, underway, wait_until
 from replica_tools import shift_clock
 
 
@@ -27,9 +27,11 @@ def test_a_restore_goes_by_true_times_after_the_clock_was_ahead(make_set, tmp_pa
             shift_clock(member, shift)
             members.client.shop.notes.insert_one({"_id": number})
             times.append(instant())
+            members.client.shop.other.insert_one({})
         members.client.shop.notes.drop()
         last = ["restore", archive.path, "--dir", tmp_path / "last", "--at", instant()]
         wait_until(lambda: underway(*last, check=False).returncode == 0, "the archive to get there")
+    assert "cannot tell when" in archive.refusal(times[1])
     for number in (0, 2, 3):
         assert notes(archive.restore(make_set, times[number])) == list(range(number + 1))
 
@@ -68,6 +70,34 @@ def test_an_outage_is_not_taken_for_a_jump_that_a_setback_undid(make_set, tmp_pa
         shift_clock(member, round(began - time.time()) - 3)
         members.client.shop.notes.insert_one({})
         archive.reach()
+    assert "cannot tell when" in archive.refusal(during)
+
+
+def test_a_setback_under_0_6_0_is_still_refused_after_the_upgrade(
+    make_set, tmp_path, release_0_6_0
+):
+    members = make_set(1, start=False)
+    [member] = members.members
+    member.binary = release_0_6_0
+    shift_clock(member, 0)
+
+    def fill_slices():
+        for _ in range(4):
+            count = len(archive.files("slices"))
+            wait_until(lambda: members.client.shop.notes.insert_one({}))
+            wait_until(lambda count=count: len(archive.files("slices")) > count, "a slice")
+
+    with Archive(tmp_path / "archive", members.start().uri) as archive:
+        shift_clock(member, 3600)
+        members.client.shop.notes.insert_one({})
+        archive.reach()
+        shift_clock(member, 0)
+        fill_slices()
+        during = instant()
+        member.stop()
+        member.binary = BINARY
+        members.start()
+        fill_slices()
     assert "cannot tell when" in archive.refusal(during)
 
 

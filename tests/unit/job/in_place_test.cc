@@ -73,7 +73,8 @@ class InPlaceTest : public JobTest {
 
   Plan TightPlan() {
     return MakePlan(*db_->Current(), {.room = {.bytes = room_, .in_place_bytes = room_in_place_},
-                                      .standing = standing_});
+                                      .standing = standing_,
+                                      .sizes = sizes_});
   }
 
   // One round of what is planned, by a new worker as after a restart. False if there is none.
@@ -137,6 +138,7 @@ class InPlaceTest : public JobTest {
   catalog::CollectionId id_ = 0;
   uint64_t room_ = 0;
   uint64_t room_in_place_ = 1 << 30;
+  const std::shared_ptr<CopySizes> sizes_ = std::make_shared<CopySizes>();  // As a Runner keeps.
   Standing standing_{.may_ask = true, .has_turn = true};
   bool deferred_ = false;
   int patches_ = 0;
