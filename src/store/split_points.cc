@@ -37,21 +37,27 @@ class Splitter {
   Splitter(const Snapshot& snapshot, Prefix prefix, uint64_t piece_bytes)
       : snapshot_(snapshot), prefix_(prefix), piece_bytes_(piece_bytes) {}
 
-  void Walk(const KeyRange& range, int halvings) {
-    const uint64_t bytes = snapshot_.StoredBytes(prefix_, range);
-    if (bytes > piece_bytes_ / 4 && halvings < kMaxHalvings) {
-      const std::string middle = Midpoint(range.begin, range.end);
-      if (range.begin < middle && middle < range.end) {
-        Walk({range.begin, middle}, halvings + 1);
-        Walk({middle, range.end}, halvings + 1);
-        return;
+  // Not by recursion: ThreadSanitizer keeps each distinct stack, which here took tens of gigabytes.
+  void Walk(const KeyRange& whole) {
+    std::vector<std::pair<KeyRange, int>> left = {{whole, 0}};  // The last comes next.
+    while (!left.empty()) {
+      const auto [range, halvings] = std::move(left.back());
+      left.pop_back();
+      const uint64_t bytes = snapshot_.StoredBytes(prefix_, range);
+      if (bytes > piece_bytes_ / 4 && halvings < kMaxHalvings) {
+        const std::string middle = Midpoint(range.begin, range.end);
+        if (range.begin < middle && middle < range.end) {
+          left.emplace_back(KeyRange{middle, range.end}, halvings + 1);
+          left.emplace_back(KeyRange{range.begin, middle}, halvings + 1);
+          continue;
+        }
       }
+      if (filled_ > 0 && filled_ + bytes / 2 > piece_bytes_) {
+        points.push_back(range.begin);
+        filled_ = 0;
+      }
+      filled_ += bytes;
     }
-    if (filled_ > 0 && filled_ + bytes / 2 > piece_bytes_) {
-      points.push_back(range.begin);
-      filled_ = 0;
-    }
-    filled_ += bytes;
   }
 
   std::vector<std::string> points;
@@ -88,7 +94,7 @@ std::vector<std::string> Snapshot::SplitPoints(Prefix prefix, const KeyRange& ra
   const std::optional<KeyRange> held = parts < 2 ? std::nullopt : Hull(*this, prefix, range);
   if (!held) return {};
   Splitter splitter(*this, prefix, std::max(StoredBytes(prefix, *held) / parts, kLeastPieceBytes));
-  splitter.Walk(*held, 0);
+  splitter.Walk(*held);
   return std::move(splitter.points);
 }
 
