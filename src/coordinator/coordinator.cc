@@ -86,7 +86,11 @@ class Round {
   // member that is away is not awaited, since it copies a store when it returns.
   bool AwaitsSuccessor(const Job& job) const {
     const std::set<MemberId> fit = Fit(job);
-    if (OutlastsAnyMinority(fit, view_.passive, view_.voters.size())) return false;
+    std::set<MemberId> passed_over = view_.passive;
+    for (const auto& [member, report] : reports_) {
+      if (report->aside) passed_over.insert(member);  // The lead goes to a member that is whole.
+    }
+    if (OutlastsAnyMinority(fit, passed_over, view_.voters.size())) return false;
     return std::ranges::any_of(view_.reachable, [&](const MemberId& member) {
       if (fit.contains(member) || view_.passive.contains(member)) return false;
       return !reports_.contains(member) ||

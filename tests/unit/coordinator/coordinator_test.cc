@@ -380,6 +380,20 @@ TEST_F(CoordinatorTest, AUniqueIndexAwaitsEnoughHoldersThatMayLeadWhileOneIsBuil
   EXPECT_TRUE(job().enforced);
 }
 
+TEST_F(CoordinatorTest, AHolderThatIsAsideIsNoSuccessor) {
+  reachable_ = {"a", "b", "d"};
+  Build(/*unique=*/true);
+  progress_["c"].complete = true;
+  Report aside = MakeReport(ViewOf("c"));
+  aside.aside = true;
+  coordinator_.OnReport(aside, now_ms_);
+  Complete({"a", "b"});
+  EXPECT_FALSE(job().enforced);
+  reachable_.erase("d");
+  Settle();
+  EXPECT_TRUE(job().enforced);
+}
+
 TEST_F(CoordinatorTest, AReplacedIndexStaysUntilMembersWithoutAVoteHaveItsSuccessor) {
   nonvoters_ = {"f"};
   Build(/*unique=*/false);
