@@ -1,0 +1,48 @@
+# The cost of the 0.6.1 fixes
+
+These runs neither show a cost nor rule out one of a few percent. In the quiet series the median peak was 3.6% lower after the fixes, and below
+all three earlier runs. But the two slow runs also lost the most processor time to the host, and the fastest run of all came after the fixes.
+
+## Method
+
+Before is `35523cbc`, and after is `6d24f3f7`. Each was built with `make underway python`, and ran three times, in turn, with no warm-up run:
+
+```sh
+build/python/bin/python tools/peak.py peak build --rate 240000 --cores 4 --documents 4000000 --scratch /dev/shm --log-mb 1024 --seconds 10
+```
+
+Series A ran on a quiet machine of 32 cores (AMD EPYC, virtual, on a shared host). Because its stolen time was uneven, series B repeated it on a
+fresh machine of the same kind. That host was not quiet: it took up to 7.6 cores. Nothing was tuned.
+
+## Every run
+
+All twelve runs passed, with no wrong answer, failed request or election. Latencies are in ms. The build's are those during the build, at 240,000
+operations a second; its stolen cores were measured in the seconds before it.
+
+| Run | Peak, a second | µs each | Read p99 | Write p99 | Stolen cores | Build live, s | Read p99 (× normal) | Write p99 (× normal) | Write pause, ms | Stolen cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A1 before | 469,368 | 38.5 | 6.85 | 15.6 | 0.045 | 1.56 | 5.31 (4.00) | 11.9 (1.94) | 8.04 | 0.055 |
+| A1 after | 505,868 | 35.8 | 4.16 | 15.9 | 0.038 | 1.50 | 4.06 (4.75) | 10.5 (1.95) | 9.46 | 0.070 |
+| A2 before | 494,467 | 36.4 | 4.16 | 16.3 | 0.151 | 1.47 | 2.27 (3.02) | 21.2 (4.55) | 12.9 | 0.064 |
+| A2 after | 457,329 | 38.7 | 4.67 | 19.2 | 0.496 | 1.68 | 2.14 (2.63) | 8.00 (1.79) | 4.82 | 0.148 |
+| A3 before | 474,166 | 37.6 | 4.22 | 18.4 | 0.134 | 1.36 | 2.40 (3.37) | 6.33 (1.65) | 4.14 | 0.027 |
+| A3 after | 419,212 | 41.0 | 5.31 | 19.7 | 1.44 | 1.28 | 1.87 (1.80) | 9.34 (1.80) | 8.72 | 0.183 |
+| B1 before | 267,395 | 55.5 | 11.5 | 23.6 | 6.56 | 2.23 | 25.1 (2.76) | 45.6 (2.34) | 11.6 | 4.79 |
+| B1 after | 394,716 | 42.8 | 6.14 | 20.5 | 2.17 | 2.36 | 4.80 (1.06) | 46.6 (4.00) | 22.5 | 2.53 |
+| B2 before | 292,485 | 52.0 | 9.86 | 21.2 | 6.26 | 2.27 | 16.1 (1.09) | 27.4 (1.01) | 14.5 | 7.37 |
+| B2 after | 263,844 | 56.0 | 11.1 | 23.3 | 7.05 | 1.57 | 2.00 (2.16) | 8.45 (2.11) | 4.08 | 0.591 |
+| B3 before | 367,864 | 45.2 | 7.36 | 21.5 | 3.03 | 2.47 | 33.3 (2.74) | 42.5 (1.80) | 10.5 | 7.60 |
+| B3 after | 305,521 | 51.7 | 9.34 | 23.8 | 5.06 | 1.97 | 47.1 (54.6) | 59.9 (15.3) | 8.40 | 1.61 |
+
+B3 after had the worst p99s during a build. The generator's own delay had a p99 of 15.2 ms then, against at most 0.5 ms in series A.
+
+## Medians
+
+| | A before | A after | B before | B after |
+| --- | --- | --- | --- | --- |
+| Peak, a second | 474,166 | 457,329 | 292,485 | 305,521 |
+| Peak: read p99, ms | 4.22 | 4.67 | 9.86 | 9.34 |
+| Peak: write p99, ms | 16.3 | 19.2 | 21.5 | 23.3 |
+| Build live, s | 1.47 | 1.50 | 2.27 | 1.97 |
+| Build: read p99, ms | 2.40 | 2.14 | 25.1 | 4.80 |
+| Build: write p99, ms | 11.9 | 9.34 | 42.5 | 46.6 |
