@@ -249,7 +249,8 @@ bool MayShareNumber(const Call& call) {
 
 WriteNumbers::Attempt AttemptOf(const Call& call) {
   return {Checksum(call.request().session, Checksum(call.owner())), *call.request().txn_number,
-          call.client().link(), call.client().driver.pymongo != Driver::PyMongo::kNo};
+          call.client().link(), call.client().driver.pymongo != Driver::PyMongo::kNo,
+          call.client().OpenedForRequest()};
 }
 
 // It comes before the check for the lead, whose refusal would send the write to a member that knows

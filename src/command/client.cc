@@ -100,8 +100,12 @@ void Client::StampReply() {
 
 void Client::Finish(const Call& call, std::string message, bool streaming) {
   if (!message.empty()) StampReply();
-  if (driver.asynchronous && link_->open) link_->answered = link_->requests.load();
+  if (driver.asynchronous && link_->open) {
+    link_->answered_at = Clock::now();
+    link_->answered = link_->requests.load();
+  }
   NoteCommand(call.request().command);
+  used_ = in_use_;
   streaming_ = streaming;
   if (!streaming) streamed_counter.reset();
   connection_.reply() = std::move(message);

@@ -47,6 +47,10 @@ class Client : public wire::Handler {
   Service& service() const { return service_; }
   wire::Connection& connection() const { return connection_; }
   std::shared_ptr<const WriteNumbers::Link> link() const { return link_; }
+  // When the connection opened, if the request in flight is the first after its login.
+  std::optional<Clock::time_point> OpenedForRequest() const {
+    return used_ ? std::nullopt : std::optional(opened_);
+  }
   ListingFence::Stamp last_reply() const { return last_reply_; }
   int32_t NextReplyId() { return static_cast<int32_t>(++replies_); }
   // Keeps wire::Newcomers current. `command` is null if it is unknown.
@@ -90,11 +94,13 @@ class Client : public wire::Handler {
   Service& service_;
   wire::Connection& connection_;
   const std::shared_ptr<WriteNumbers::Link> link_ = std::make_shared<WriteNumbers::Link>();
+  const Clock::time_point opened_ = Clock::now();
   ListingFence::Stamp last_reply_;
   uint32_t replies_ = 0;
   bool streaming_ = false;
   bool greeted_ = false;
   bool in_use_ = false;                     // It has sent more than a handshake and a login.
+  bool used_ = false;                       // Such a request has ended.
   bool alone_ = false;                      // Whether the calls in flight are one that runs alone.
   std::unique_ptr<wire::Skimmer> dropped_;  // Of the message that is being refused.
   std::shared_ptr<const KnownUser> user_;

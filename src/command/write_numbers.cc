@@ -11,6 +11,12 @@ bool WriteNumbers::Session::LostUnanswered() const {
   return link && !link->open && link->answered < request;
 }
 
+bool WriteNumbers::Session::MayHaveTwin(Clock::time_point began) const {
+  if (!link) return false;
+  if (link->requests != request) return true;
+  return link->open && (link->answered < request || began < link->answered_at.load() + kTogether);
+}
+
 WriteNumbers::Session& WriteNumbers::Shard::Find(uint64_t session) {
   if (const auto found = young.find(session); found != young.end()) return found->second;
   auto kept = old.extract(session);
@@ -25,8 +31,7 @@ WriteNumbers::Verdict WriteNumbers::Claim(Attempt attempt, Clock::time_point now
   const int64_t step = attempt.number - last.number;
   if (step > 1) last.doubted_until = now + kDoubt;
   const bool twin =
-      step == 0 && attempt.may_hide_skip && last.link &&
-      (last.link->requests != last.request || (last.link->open && now < last.claimed + kTogether));
+      step == 0 && attempt.may_hide_skip && last.MayHaveTwin(attempt.connected.value_or(now));
   if (twin || (step == 1 && last.MayBeResent())) {
     last.doubted_until = last.doubted_without_skip_until = now + kDoubt;
   }
@@ -40,7 +45,6 @@ WriteNumbers::Verdict WriteNumbers::Claim(Attempt attempt, Clock::time_point now
   }
   last.any_answered = step < 0 || (step == 0 && (last.any_answered || !last.LostUnanswered()));
   last.number = attempt.number;
-  last.claimed = now;
   last.request = attempt.link->requests;
   last.link = std::move(attempt.link);
   return step == 0 && !last.any_answered ? Verdict::kUnanswered : Verdict::kAdmitted;

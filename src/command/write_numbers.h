@@ -14,6 +14,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "base/types.h"
 
@@ -23,13 +24,15 @@ class WriteNumbers {
  public:
   // How long after such a sign the writes that caused it may still arrive.
   static constexpr std::chrono::minutes kDoubt{10};
-  // Writes that began together arrive within this time. A retry after a silence takes longer.
+  // A write that began with another has a connection this soon after that one's reply, which frees
+  // one. A retry after a silence takes longer.
   static constexpr std::chrono::seconds kTogether{2};
 
   // What is known of a connection, also after its end.
   struct Link {
     std::atomic<uint64_t> requests = 0;
     std::atomic<uint64_t> answered = 0;
+    std::atomic<Clock::time_point> answered_at;
     std::atomic<bool> open = true;
   };
   // A connection's latest request.
@@ -39,6 +42,8 @@ class WriteNumbers {
     std::shared_ptr<const Link> link;
     // PyMongo takes one number for all the writes that begin before a new session's first is sent.
     bool may_hide_skip = false;
+    // When its connection opened, if only a handshake and a login came before it.
+    std::optional<Clock::time_point> connected;
   };
   enum class Verdict {
     kAdmitted,
@@ -62,12 +67,12 @@ class WriteNumbers {
   struct Session {
     bool MayBeResent() const;
     bool LostUnanswered() const;
+    bool MayHaveTwin(Clock::time_point began) const;
 
     int64_t number = 0;
     std::shared_ptr<const Link> link;  // Null once it is released.
     uint64_t request = 0;              // Of that link.
     bool any_answered = false;         // Of the attempts before that one, with its number.
-    Clock::time_point claimed;
     Deadline doubted_until;
     Deadline doubted_without_skip_until;
   };

@@ -28,6 +28,17 @@ def test_each_of_two_equal_writes_with_a_later_number_than_the_skip_runs_or_fail
     assert members.client.test.counters.find_one()["n"] == acknowledged
 
 
+@known_bug("KB1492", "a true retry of the write after a skipped number passes for an equal write")
+def test_a_retry_after_an_empty_transaction_gets_its_reply(make_set):
+    member = make_set(1).leader()
+    step = {"q": {"_id": 1}, "u": {"$inc": {"n": 1}}, "upsert": True}
+    write = {"update": "counters", "updates": [step], "txnNumber": Int64(2)} | new_session()
+    with connect_as("nodejs", member) as first:  # Its reply is lost on the way.
+        reply = first.command(write)
+    with connect_as("nodejs", member) as second:
+        assert second.command(write).get("upserted") == reply["upserted"]
+
+
 @known_bug("KB441", "a write that a proxy delivers late overwrites its client's later one")
 def test_a_write_that_its_client_gave_up_does_not_undo_a_later_one(make_set):
     member = make_set(1).leader()

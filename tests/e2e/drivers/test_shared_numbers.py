@@ -1,6 +1,7 @@
 """Asynchronous drivers give one txnNumber to the writes that overlap in a session."""
 
 import asyncio
+import time
 
 import pymongo
 import pytest
@@ -83,6 +84,33 @@ def test_so_does_each_of_a_new_sessions_first_writes_which_skip_no_number(lone):
     results = asyncio.run(increment_together())
     acknowledged = sum(not isinstance(each, Exception) for each in results)
     assert lone.client.shop.new.find_one()["n"] == acknowledged > 0
+
+
+@pytest.mark.parametrize("delay", ["the first still runs", "its login is slow"])
+def test_and_a_twin_that_comes_seconds_later(make_set, delay):
+    members, counter = make_set(3), Counter()
+    member, write = members.leader(), counter.step(1)
+    with connect_as("PyMongo|async", member) as one, connect_as("PyMongo|async", member) as other:
+        if delay == "the first still runs":
+            other.command({"ping": 1})
+            members.followers()[0].kill()
+            one.send(message(write | {"writeConcern": {"w": 3}}))
+        else:
+            one.command(write)
+        wait_until(member.client.test.counters.find_one)
+        time.sleep(2.5)
+        assert other.command(write).get("code") == 117
+    assert counter.value(member) == 1
+
+
+def test_a_pymongo_retry_after_a_silence_gets_its_reply(lone):
+    counter = Counter()
+    with connect_as("PyMongo|async", lone) as silent:
+        reply = silent.command(counter.step(1))
+        time.sleep(2.5)
+        with connect_as("PyMongo|async", lone) as other:
+            assert other.command(counter.step(1))["upserted"] == reply["upserted"]
+    assert counter.value(lone) == 1
 
 
 def test_a_retry_gets_its_reply_once_the_first_connection_has_closed(lone):

@@ -49,6 +49,7 @@ TEST_F(WriteNumbersTest, AWriteThatMayBeResentCanTakeTheNextNumber) {
 
 TEST_F(WriteNumbersTest, ADriverThatHidesSkipsIsDoubtedUnlessTheFirstConnectionFellSilent) {
   for (const uint64_t session : {1, 2, 3}) numbers_.Claim({session, 1, one_, true}, now_);
+  one_->answered_at = now_;
   const Clock::time_point later = now_ + WriteNumbers::kTogether;
   EXPECT_EQ(numbers_.Claim({1, 1, other_, true}, now_), kInDoubt);
   EXPECT_EQ(numbers_.Claim({2, 1, other_, true}, later), kAdmitted);
