@@ -25,10 +25,14 @@ term won. Now an unverified voter names a committed entry too, if that has a his
 
 By reading, naming the store's position would not have been enough: after a kill, that is the last flush, which can precede the fork. So the log's state record
 now keeps one committed entry of the last term. A term's first write follows its first commit, so the record reaches each disk no later than that write, and it
-costs no sync of its own. An unverified candidate whose log begins after a verified majority's commits leaves the election to them.
+costs no sync of its own.
 
-The tests are `TwoHistoriesWaitForAnOperatorAfterEveryMemberReboots`, `ALogThatCannotBeComparedLeavesTheLeadToAVerifiedMajority` and
+The tests are `TwoHistoriesWaitForAnOperatorAfterEveryMemberReboots`, `ATrimmedLogOfAnUndoneHistoryLeavesTheLeadToAVerifiedMajority` and
 `test_a_disk_of_an_undone_history_brings_nothing_back`, which now requires the wait and then the kept write.
 
-**Not covered.** If no majority is verified and the returning log was trimmed past the voters' commits, nothing is left to compare. That looks exactly like one
-current disk beside two old ones, where the newer disk must win.
+**A trimmed log.** At first nothing was compared if the returning log began after the voters' commits, and that was taken to look exactly like one current
+disk beside two old ones. That was wrong: the store keeps where each history id began, through trims and copies, for the sake of resume tokens. The candidate
+now asks its store, and the special rule for logs that could not be compared is gone. Keeping those ids in the log's base lost, by reading: it changes a format,
+and would not have helped logs that 0.6.0 has trimmed.
+
+The tests are `ATrimmedLogOfAnUndoneHistoryWaitsToo`, `ATrimmedLogWinsBesideOldDisksOfItsOwnHistory` and `test_a_trimmed_log_of_an_undone_history_brings_nothing_back`.

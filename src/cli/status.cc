@@ -66,6 +66,7 @@ bson::Document Ask(Client& client, SetStatus& status, SetStatus::Member& member)
   status.term = std::max(status.term, static_cast<int64_t>(NumberIn(reply, "term")));
   member.note = bson::Optional(reply, "note", bson::ToString).value_or("");
   member.progresses = bson::Optional(reply, "healthy", bson::ToBool).value_or(true);
+  member.hears_earlier_set = !reply["earlierSetOn"].missing();
   member.columns_percent = ColumnsPercent(client, member.server.address);
   const std::vector<std::string> waiting_for = client::StringsIn(reply, "waitingFor");
   if (status.leader.empty()) {
@@ -149,7 +150,7 @@ SetStatus SetStatus::Of(Client& client) {
 
 bool SetStatus::Healthy() const {
   return !leader.empty() && std::ranges::all_of(members, [](const Member& member) {
-    return member.server.serves() && member.progresses;
+    return member.server.serves() && member.progresses && !member.hears_earlier_set;
   });
 }
 

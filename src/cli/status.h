@@ -11,7 +11,7 @@ struct SetStatus {
   // Asks every member. It needs no leader.
   static SetStatus Of(client::Client& client);
 
-  // One member leads and commits, and all serve.
+  // One member leads and commits, and all serve. None knows of data that the set has lost.
   bool Healthy() const;
   std::string_view Health() const;
   // {ok, set, term, leader, waitingFor, expiryHeld, archiveAgeSeconds, members: [{address, role,
@@ -26,6 +26,7 @@ struct SetStatus {
     std::optional<int64_t> columns_percent;  // Of its documents, those that have column files.
     std::string note;
     bool progresses = true;
+    bool hears_earlier_set = false;
   };
 
   std::string name;

@@ -65,6 +65,11 @@ void GetStatus(Call& call) {
     if (progress->seconds_left) reply.Add("secondsLeft", *progress->seconds_left);
     reply.Close();
   }
+  if (!status.earlier_set_on.empty()) {
+    reply.OpenArray("earlierSetOn");
+    for (const MemberId& member : status.earlier_set_on) reply.Push(member);
+    reply.Close();
+  }
   reply.OpenArray("waitingFor");
   for (const MemberId& member : status.waiting_for) reply.Push(member);
   reply.Close().OpenArray("members");

@@ -25,6 +25,9 @@ class StoreMachine final : public replica::StateMachine {
 
   Position AppliedPosition() override { return store_.Current()->position(); }
   History AppliedHistory() override { return store_.Current()->history(); }
+  uint64_t HistoryIdAt(Position position) override {
+    return store_.Current()->HistoryIdAt(position);
+  }
   const RecentStamps& stamps() override { return applier_.stamps(); }
   Position DurablePosition() override { return store_.DurablePosition(); }
   runtime::DiskLedger& ledger() override { return *store_.ledger(); }

@@ -216,7 +216,11 @@ bool Election::Lacks(const CommittedEntry& entry) const {
   const LogIndex& log = node_.index();
   const auto [term, position] = entry.point;
   if (forcing() || EpochOf(term) != EpochOf(log.last().term)) return false;
-  if (position < log.base().position) return log.base().term != 0 && term > log.base().term;
+  if (position < log.base().position) {
+    return term != 0 && log.base().term != 0 &&
+           (term > log.base().term ||
+            node_.options.applied_history_id(position) != entry.fingerprint);
+  }
   return !log.Has(entry.point) || log.FingerprintAt(position) != entry.fingerprint;
 }
 
@@ -296,14 +300,9 @@ void Election::On(const MemberId& from, const Sender& sender, const VoteReply& r
   if (!poll || poll->term != reply.term || reply.candidate_nonce != node_.nonce) return;
   const bool other_history = reply.committed && Lacks(*reply.committed);
   poll->of_other_history.erase(from);
-  poll->unchecked.erase(from);
   if (other_history) poll->of_other_history.insert(from);
   if (reply.granted && !other_history) {
     poll->granted[from] = sender;
-    if (sender.verified && node_.config().IsVoter(from) && reply.committed &&
-        reply.committed->point.position < node_.index().base().position) {
-      poll->unchecked.insert(from);
-    }
   } else if (reply.pre_vote) {
     poll->granted.erase(from);
   }
@@ -322,8 +321,6 @@ bool Election::Carries(const Poll& poll, bool pre_vote) const {
   }
   if (forcing()) return tally.ReachedByAll() != 0;
   if (node_.verified && tally.ReachedByVerifiedMajority() != 0) return true;
-  // A verified majority can elect one of its own, and this log may be of a history that they undid.
-  if (!node_.verified && poll.unchecked.size() >= MajorityOf(voters.size())) return false;
   const auto granted = [&](const MemberId& member) { return poll.granted.contains(member); };
   return std::ranges::all_of(Asked(pre_vote), granted) &&
          (node_.being_forced() || LostLogs(voters, poll.granted).empty());

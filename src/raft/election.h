@@ -75,7 +75,6 @@ class Election {
     uint64_t opened_at = 0;
     Ballots granted;
     std::set<MemberId> of_other_history;
-    std::set<MemberId> unchecked;  // Verified voters whose last commit is before this log's base.
   };
 
   void BeginForce(std::vector<MemberId> voters, const MemberId& sponsor);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,8 @@ struct Options {
   int least_set_version = 0;  // Of a set that it founds: a restored store may call for one.
   uint64_t least_founding_seconds = 0;  // Likewise.
   Term least_founding_term = 0;         // Likewise.
+  // The history id of an applied entry. The store knows it even after the log has been trimmed.
+  std::function<uint64_t(Position)> applied_history_id;
 };
 
 // What consensus needs to know of the store. Safety rests on none of it.

@@ -45,6 +45,7 @@ raft::Options NodeOptions(const Options& options, StateMachine& machine) {
                      .limits = {.notice_ticks = HandoverNotice::kLongest / raft::kTickInterval},
                      .set_version = options.set_version,
                      .least_set_version = machine.LeastSetVersion()};
+  node.applied_history_id = [&machine](Position at) { return machine.HistoryIdAt(at); };
   if (machine.AppliedHistory().id != 0) {
     node.least_set_version = std::max(node.least_set_version, kSetVersion7);
   }
@@ -439,6 +440,7 @@ void Driver::Publish() {
   if (trouble.empty()) trouble = restored_store_.Note(status);
   CatchUp::Failures failures = catch_up_.failures();
   tracker_.NoteFailedCopies(failures.count, std::move(failures.last));
+  tracker_.NoteEarlierSet(namesakes_.HoldersOfEarlierSet(status));
   tracker_.NoteCopy(resources_.copy_bytes, resources_.copy_bytes_left);
   tracker_.Update(status, state, resources_.spooled, trouble);
   store_.joiners_without_room = JoinersWithoutRoom(tracker_.status().members);

@@ -37,15 +37,12 @@ uint64_t Namesakes::OnRoster(raft::Node& node, const MemberId& from, std::string
     named += votes && raft::Contains(options_.members, id);
     joining |= !votes && id == options_.self;
   }
-  // The leader checks a joiner's `--members`, and tells whoever is adding it what to change.
-  Remember(from, set_id, named >= (joining ? 1 : raft::MajorityOf(voters)));
-  node.OnRoster(from, set_id, named >= raft::MajorityOf(voters));
-  return set_id;
-}
-
-void Namesakes::Remember(const MemberId& from, uint64_t set_id, bool ours) {
+  const bool names_majority = named >= raft::MajorityOf(voters);
   if (callers_.size() > kMaxCallers) callers_.clear();
-  callers_[from] = {set_id, ours, Clock::now()};
+  // The leader checks a joiner's `--members`, and tells whoever is adding it what to change.
+  callers_[from] = {set_id, joining ? named >= 1 : names_majority, names_majority, Clock::now()};
+  node.OnRoster(from, set_id, names_majority);
+  return set_id;
 }
 
 bool Namesakes::Admits(const raft::Node& node, const MemberId& from, raft::Message& message) {
@@ -82,6 +79,20 @@ std::string Namesakes::Note(const raft::Status& status) const {
       "the set of {} lists this member, whose --members do not name a majority of it. If that is "
       "its set, restart it with the right --members",
       caller->first);
+}
+
+std::vector<MemberId> Namesakes::HoldersOfEarlierSet(const raft::Status& status) const {
+  std::vector<MemberId> holders;
+  // After a force, the operator knows of the members that were left out.
+  if (!status.config.founded() || raft::EpochOf(status.term) > 0) return holders;
+  for (const auto& [member, caller] : callers_) {
+    if (caller.names_majority && caller.set_id != 0 && caller.set_id != status.config.set_id &&
+        Clock::now() - caller.when < kNoteTime && status.config.Find(member) == nullptr &&
+        !raft::Contains(options_.members, member)) {
+      holders.push_back(member);
+    }
+  }
+  return holders;
 }
 
 }  // namespace underway::replica

@@ -8,6 +8,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "raft/node.h"
 #include "replica/options.h"
@@ -26,15 +27,16 @@ class Namesakes {
   bool Admits(const raft::Node& node, const MemberId& from, raft::Message& message);
   // For an operator: whom a member without a set turns away. Empty if nobody.
   std::string Note(const raft::Status& status) const;
+  // Members in reach that would have stopped this set's founding, had they been in reach then.
+  std::vector<MemberId> HoldersOfEarlierSet(const raft::Status& status) const;
 
  private:
   struct Caller {
     uint64_t set_id = 0;
     bool ours = true;
+    bool names_majority = false;  // This member's `--members` do, of the caller's voters.
     Clock::time_point when;
   };
-
-  void Remember(const MemberId& from, uint64_t set_id, bool ours);
 
   const Options& options_;
   std::map<MemberId, Caller> callers_;

@@ -35,6 +35,8 @@ class StateMachine {
   virtual Position AppliedPosition() = 0;
   // The history of that entry, which is saved atomically with its position.
   virtual History AppliedHistory() = 0;
+  // Of any entry that it has applied. Any thread.
+  virtual uint64_t HistoryIdAt(Position position) = 0;
   // Of the entries applied. Any thread.
   virtual const RecentStamps& stamps() = 0;
   // No crash takes the state back before this position. Any thread.

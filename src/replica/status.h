@@ -86,7 +86,8 @@ struct Status {
   Position applied = 0;
   std::vector<MemberStatus> members;  // The configuration, this member included if it belongs.
   std::vector<MemberId> waiting_for;  // Without a quorum: the members whose return would give one.
-  std::string note;                   // For an operator: why this member does not serve, or empty.
+  std::vector<MemberId> earlier_set_on;  // They hold the set that these voters had before.
+  std::string note;  // For an operator: why this member does not serve, or empty.
   std::optional<CatchUpProgress> catch_up;  // While this member copies, recovers or joins.
 };
 

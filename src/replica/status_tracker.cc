@@ -232,6 +232,16 @@ bool StatusTracker::IsDeafToUs(const MemberId& member) const {
 
 std::string StatusTracker::Explain(const raft::Status& node, State state) const {
   std::string note = raft::Describe(node.wait);
+  if (node.wait.reason == raft::Wait::Reason::kNotAMember) {
+    std::vector<MemberId> strangers = node.config.Voters();
+    std::erase_if(strangers, [&](const MemberId& voter) {
+      const Heard* heard = HeardLately(voter);
+      return heard == nullptr || !IsOtherSet(heard->set_id);
+    });
+    if (!strangers.empty()) {
+      note += "; " + raft::Describe({raft::Wait::Reason::kOtherSet, std::move(strangers)});
+    }
+  }
   for (const raft::ConfigMember& member : node.config.members) {
     if (IsTooOld(member.id)) return TooOld(member.id).what();
   }
@@ -330,6 +340,7 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
               .committed = node.commit,
               .applied = node.applied,
               .waiting_for = node.wait.members,
+              .earlier_set_on = earlier_set_on_,
               .note = trouble.empty() ? Explain(node, state) : std::string(trouble)};
   for (const raft::ConfigMember& member : node.config.members) {
     next.members.push_back(Describe(member));
@@ -339,6 +350,14 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
   std::erase(other_voters, options_.self);
   clock_.SetVoters(std::move(other_voters));
   set_is_full_ = SetIsFull(next.members);
+  if (next.note.empty() && !earlier_set_on_.empty()) {
+    next.note = fmt::format(
+        "two sets: this one was founded anew, and the earlier set's data is still on {}. To go "
+        "back "
+        "to it, back this set up, empty its members and force the set there. Otherwise stop or "
+        "empty those members",
+        fmt::join(earlier_set_on_, ", "));
+  }
   if (next.note.empty() && needs_standstill_) {
     next.note =
         "its disk is nearly full, so the set takes no inserts or updates while it is copied";

@@ -47,6 +47,7 @@ class StatusTracker {
     failed_copies_ = count;
     copy_failure_ = std::move(last);
   }
+  void NoteEarlierSet(std::vector<MemberId> holders) { earlier_set_on_ = std::move(holders); }
   void NoteCopy(uint64_t bytes, uint64_t bytes_left) {
     copy_bytes_ = bytes;
     copy_bytes_left_ = bytes_left;
@@ -88,6 +89,7 @@ class StatusTracker {
   std::map<MemberId, Heard> heard_;
   uint64_t failed_copies_ = 0;
   std::string copy_failure_;
+  std::vector<MemberId> earlier_set_on_;
   uint64_t copy_bytes_ = 0;
   uint64_t copy_bytes_left_ = 0;
   Countdown countdown_;

@@ -7,8 +7,7 @@ import pymongo
 from harness import underway, wait_until
 from known_bugs import known_bug
 from pymongo.errors import PyMongoError
-from recovery.test_undone_history import return_with_a_newer_disk
-from replica_tools import SHORT_RETENTION, outrun_retention, reconfigure, status
+from replica_tools import reconfigure, status
 
 
 @known_bug("KB2", "members that a forced set left out take writes as the old set")
@@ -43,13 +42,6 @@ def test_a_write_to_a_frozen_leader_moves_on_within_five_seconds(make_set):
     waited = time.monotonic() - began
     leader.resume()
     assert waited < 5
-
-
-@known_bug("KB746", "a trimmed log of an undone history wins after every member reboots")
-def test_a_trimmed_log_of_an_undone_history_brings_nothing_back(make_set, tmp_path):
-    first = return_with_a_newer_disk(make_set(3, SHORT_RETENTION), tmp_path, outrun_retention)
-    wait_until(lambda: first.role() or "two histories" in status(first).get("note", ""))
-    assert first.role() is None
 
 
 @known_bug("KB1339", "emptied voters that hear no member with the data found a new set")

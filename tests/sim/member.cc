@@ -38,16 +38,19 @@ void Member::Start() {
   }
   world_.Trace("{} starts with log {}..{}, store {}, mark {}", id_, disk.base.point.position,
                disk.last(), disk.store.position, mark.has_value());
-  process_ = std::make_unique<Process>(world_, *this,
-                                       raft::Options{.self = id_,
-                                                     .seeds = std::move(seeds),
-                                                     .random_seed = world_.random.Next(),
-                                                     .limits = settings.limits},
-                                       raft::Recovered{.state = disk.state,
-                                                       .log = disk.Index(),
-                                                       .applied = disk.store.position,
-                                                       .nonce = disk.mark.nonce,
-                                                       .verified = mark.has_value()});
+  process_ = std::make_unique<Process>(
+      world_, *this,
+      raft::Options{
+          .self = id_,
+          .seeds = std::move(seeds),
+          .random_seed = world_.random.Next(),
+          .limits = settings.limits,
+          .applied_history_id = [this](Position at) { return process_->store().HistoryIdAt(at); }},
+      raft::Recovered{.state = disk.state,
+                      .log = disk.Index(),
+                      .applied = disk.store.position,
+                      .nonce = disk.mark.nonce,
+                      .verified = mark.has_value()});
 }
 
 void Member::Crash() {

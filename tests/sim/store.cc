@@ -62,6 +62,7 @@ bool HasDuplicate(const IndexEntries& entries) {
 std::optional<Put> Replicated::Apply(const raft::Entry& entry) {
   position = entry.position;
   history = raft::HistoryOf(entry, history);
+  if (history.id != HistoryIdAt(position)) history_starts[position] = history.id;
   const std::string_view bytes = entry.payload.bytes();
   digest = Checksum(bytes, digest + entry.term.number());
   if (IsPut(entry)) {

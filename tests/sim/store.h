@@ -50,6 +50,7 @@ bool HasDuplicate(const IndexEntries& entries);
 struct Replicated {
   Position position = 0;
   History history;
+  std::map<Position, uint64_t> history_starts = {{Position(), 0}};
   uint64_t digest = 0;  // Of every entry applied. Only the oracle reads it.
   Data data{};
   Rows rows;
@@ -57,6 +58,10 @@ struct Replicated {
 
   // Returns the entry's write, if it is one.
   std::optional<Put> Apply(const raft::Entry& entry);
+
+  uint64_t HistoryIdAt(Position at) const {
+    return std::prev(history_starts.upper_bound(at))->second;
+  }
 
   // Calls `visit(collection, index)`.
   void ForEachIndex(auto visit) const {

@@ -5,7 +5,7 @@ import shutil
 import pytest
 from harness import underway, wait_until
 from job_tools import make_leader
-from replica_tools import await_note, reconfigure
+from replica_tools import SHORT_RETENTION, await_note, outrun_retention, reconfigure, status
 
 
 def write(members, tag, count):
@@ -85,6 +85,16 @@ def test_a_disk_of_an_undone_history_brings_nothing_back(make_set, tmp_path):
     first = return_with_a_newer_disk(members, tmp_path)
     await_note(first, "two histories")
     assert not any(member.role() for member in members.members)
+    first.kill()
+    first.wipe()
+    assert members.start().new_client().shop.notes.distinct("_id") == ["kept"]
+
+
+def test_a_trimmed_log_of_an_undone_history_brings_nothing_back(make_set, tmp_path):
+    members = make_set(3, SHORT_RETENTION)
+    first = return_with_a_newer_disk(members, tmp_path, outrun_retention)
+    wait_until(lambda: first.role() or "two histories" in status(first).get("note", ""))
+    assert first.role() is None
     first.kill()
     first.wipe()
     assert members.start().new_client().shop.notes.distinct("_id") == ["kept"]

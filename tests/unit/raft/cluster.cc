@@ -8,6 +8,17 @@
 #include "base/check.h"
 
 namespace underway::raft {
+namespace {
+
+void MoveBaseToCommit(TestDisk& disk, const Node& node) {
+  const LogIndex& log = node.log();
+  for (Position position = log.base().position; position <= node.commit(); ++position) {
+    disk.trimmed_ids[position] = log.HistoryAt(position).id;
+  }
+  disk.base = log.BaseAt(node.commit());
+}
+
+}  // namespace
 
 std::vector<MemberId> Names(std::string_view letters) {
   std::vector<MemberId> names;
@@ -49,9 +60,9 @@ void Cluster::Boot(char name, bool under_mark) {
   Recovered recovered{member.disk.state, LogIndex(member.disk.base),
                       member.disk.base.point.position, member.nonce, under_mark};
   for (const Entry& entry : member.disk.entries) recovered.log.Append(entry);
-  member.node = std::make_unique<Node>(
-      Options{MemberId(1, name), member.seeds, 2, ++seed_, limits_, member.set_version},
-      std::move(recovered));
+  Options options{MemberId(1, name), member.seeds, 2, ++seed_, limits_, member.set_version};
+  options.applied_history_id = [&member](Position at) { return member.disk.trimmed_ids[at]; };
+  member.node = std::make_unique<Node>(std::move(options), std::move(recovered));
 }
 
 void Cluster::Isolate(std::string side) {
@@ -179,7 +190,8 @@ void Cluster::Install(char receiver, char donor) {
   TestMember& member = members_[receiver];
   CHECK(member.snapshot && node(donor).commit() >= member.snapshot->at_least);
   member.snapshot.reset();
-  member.disk.base = node(donor).log().BaseAt(node(donor).commit());
+  member.disk.trimmed_ids = members_[donor].disk.trimmed_ids;
+  MoveBaseToCommit(member.disk, node(donor));
   member.disk.entries.clear();
   member.applied = members_[donor].applied;
   member.node->OnSnapshotInstalled(LogIndex(member.disk.base), member.disk.base.point.position);
@@ -188,7 +200,7 @@ void Cluster::Install(char receiver, char donor) {
 void Cluster::Compact(char name) {
   TestDisk& disk = members_[name].disk;
   const Position position = node(name).commit();
-  disk.base = node(name).log().BaseAt(position);
+  MoveBaseToCommit(disk, node(name));
   std::erase_if(disk.entries, [&](const Entry& entry) { return entry.position <= position; });
   node(name).Compact(position);
 }

@@ -18,6 +18,7 @@ struct TestDisk {
   HardState state;
   LogBase base;
   std::vector<Entry> entries;
+  std::map<Position, uint64_t> trimmed_ids;  // The history ids up to the base, as a store has them.
 };
 
 struct TestMember {

@@ -219,7 +219,31 @@ TEST(HistoryId, TwoHistoriesWaitForAnOperatorAfterEveryMemberReboots) {
   EXPECT_EQ(set.Data('c'), "kept");
 }
 
-TEST(HistoryId, ALogThatCannotBeComparedLeavesTheLeadToAVerifiedMajority) {
+TEST(HistoryId, ATrimmedLogOfAnUndoneHistoryWaitsToo) {
+  Cluster set;
+  set.RestartWith('c', GoBackToOldDisks(set, /*trimmed=*/true));
+  set.Start("ab");
+  set.Tick(Cluster::kPatienceTicks);
+  EXPECT_EQ(set.LeaderAmong("abc"), 0);
+  EXPECT_EQ(set.node('c').status().wait.members, Names("ab"));
+}
+
+TEST(HistoryId, ATrimmedLogWinsBesideOldDisksOfItsOwnHistory) {
+  Cluster set;
+  set.Found("abc");
+  set.Tick(10);
+  const TestDisk before = set['a'].disk;
+  set.node('a').TransferLeadership("c");
+  set.Tick(10);
+  set.Write('c', "kept");
+  set.Compact('c');
+  set.Start("c");
+  for (const char name : {'a', 'b'}) set.RestartWith(name, before);
+  set.Tick(Cluster::kPatienceTicks);
+  EXPECT_EQ(set.LeaderAmong("abc"), 'c');
+}
+
+TEST(HistoryId, ATrimmedLogOfAnUndoneHistoryLeavesTheLeadToAVerifiedMajority) {
   Cluster set;
   set.RestartWith('c', GoBackToOldDisks(set, /*trimmed=*/true));
   for (const char name : {'a', 'b'}) {

@@ -36,9 +36,13 @@ void ListMachine::Load() {
   const auto file = log::Disk::Real().Open(file_);
   const std::string bytes = file->Read(0, file->Size());
   entries_.clear();
+  history_ids_.clear();
   Reader reader(bytes);
   if (!reader.done()) history_ = {reader.Varint(), Term(reader.Varint()), reader.Varint()};
-  while (!reader.done()) entries_.emplace_back(reader.Bytes());
+  while (!reader.done()) {
+    entries_.emplace_back(reader.Bytes());
+    history_ids_.push_back(reader.Varint());
+  }
   durable_ = Position(entries_.size());
 }
 
@@ -49,7 +53,10 @@ Position ListMachine::Save(const fs::path& file) {
   for (const uint64_t number : {history_.set_id, history_.term.number(), history_.id}) {
     PutVarint(bytes, number);
   }
-  for (const std::string& entry : entries_) PutBytes(bytes, entry);
+  for (size_t i = 0; i < entries_.size(); ++i) {
+    PutBytes(bytes, entries_[i]);
+    PutVarint(bytes, history_ids_[i]);
+  }
   log::Disk::Real().Replace(file, bytes);
   if (file == file_) durable_ = Position(entries_.size());
   return Position(entries_.size());
@@ -70,6 +77,12 @@ History ListMachine::AppliedHistory() {
   return history_;
 }
 
+uint64_t ListMachine::HistoryIdAt(Position position) {
+  const std::lock_guard lock(mutex_);
+  const bool applied = position > 0 && position.number() <= history_ids_.size();
+  return applied ? history_ids_[position.number() - 1] : 0;
+}
+
 void ListMachine::ForgetHistory() {
   const std::lock_guard lock(mutex_);
   history_ = {};
@@ -79,6 +92,7 @@ void ListMachine::Apply(std::span<const Committed> entries) {
   const std::scoped_lock lock(pause, mutex_);
   for (const Committed& entry : entries) {
     entries_.emplace_back(entry.payload);
+    history_ids_.push_back(entry.history.id);
     history_ = entry.history;
     CHECK(entry.position.number() == entries_.size());
   }

@@ -24,6 +24,7 @@ class ListMachine final : public StateMachine {
 
   Position AppliedPosition() override;
   History AppliedHistory() override;
+  uint64_t HistoryIdAt(Position position) override;
   Position DurablePosition() override { return durable_; }
   runtime::DiskLedger& ledger() override { return ledger_; }
   void UpdateLedger() override {}
@@ -66,6 +67,7 @@ class ListMachine final : public StateMachine {
   runtime::DiskLedger ledger_;
   std::mutex mutex_;
   std::vector<std::string> entries_;
+  std::vector<uint64_t> history_ids_;  // Of each entry.
   History history_;
   std::atomic<Position> durable_;
   std::atomic<Position> log_synced_ = kMaxPosition;
