@@ -28,6 +28,13 @@ std::vector<raft::Entry> ReadOwnHistory(Resources& resources, Position first, si
   return entries;
 }
 
+void KeepHistory(std::vector<raft::Entry>& entries, uint64_t id, StateMachine& machine) {
+  const auto has_it = [&, applied = machine.AppliedPosition()](const raft::Entry& entry) {
+    return entry.position <= applied && machine.HistoryIdAt(entry.position) == id;
+  };
+  entries.erase(std::ranges::partition_point(entries, has_it), entries.end());
+}
+
 bool TrimDamaged(Resources& resources, const log::Log& log, Position first, const Error& error) {
   const std::optional<Position> end = log.SegmentEnd(first);
   if (error.code() != Code::kDataCorruptionDetected || !end ||
@@ -47,6 +54,31 @@ std::vector<raft::Entry> HistoryReader::Read(Position first, size_t max_bytes) t
   return Fetch(first, max_bytes, error);
 }
 
+bool HistoryReader::FollowsSameLeader(const MemberId& member) const {
+  const Status status = tracker_.status();
+  const auto found = std::ranges::find(status.members, member, &MemberStatus::id);
+  return found != status.members.end() && found->last_term == status.term &&
+         (found->state == State::kPrimary || found->state == State::kSecondary);
+}
+
+std::vector<raft::Entry> HistoryReader::ReadFrom(RemoteCheckpoints& source, uint64_t set_id,
+                                                 Position first, size_t max_bytes) const {
+  const uint64_t own_id = resources_.machine.HistoryIdAt(first);
+  RemoteCheckpoints::NamedHistory read;
+  try {
+    read = source.ReadNamedHistory(set_id, first, max_bytes);
+  } catch (const Error& error) {
+    if (error.code() != Code::kProtocolError || !FollowsSameLeader(source.peer())) throw;
+    read = {own_id, source.ReadHistory(set_id, first, max_bytes)};
+  }
+  if (!read.entries.empty() && read.id != own_id) {
+    Fail(Code::kChangeStreamHistoryLost, "its entry {} is of another history", first);
+  }
+  KeepHistory(read.entries, own_id, resources_.machine);
+  if (read.entries.empty()) Fail(Code::kNotPrimaryOrSecondary, "it has not caught up");
+  return std::move(read.entries);
+}
+
 // Drivers give up for good when the history is lost, so that is said only if every member says so.
 std::vector<raft::Entry> HistoryReader::Fetch(Position first, size_t max_bytes, const Error& own) {
   const raft::Config config = resources_.node.status().config;
@@ -54,11 +86,7 @@ std::vector<raft::Entry> HistoryReader::Fetch(Position first, size_t max_bytes, 
   std::vector<raft::Entry> entries;
   Error failure = own;
   const auto ask = [&](std::unique_ptr<RemoteCheckpoints> source) {
-    entries = source->ReadHistory(config.set_id, first, max_bytes);
-    if (entries.empty()) Fail(Code::kNotPrimaryOrSecondary, "it has not caught up");
-    std::erase_if(entries, [applied = resources_.machine.AppliedPosition()](const auto& entry) {
-      return entry.position > applied;
-    });
+    entries = ReadFrom(*source, config.set_id, first, max_bytes);
     const std::lock_guard lock(mutex_);
     last_source_ = std::move(source);
   };

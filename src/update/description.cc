@@ -22,7 +22,11 @@ using Kind = PathChange::Kind;
 constexpr uint8_t kSetFromDocument = 0;
 // An event must hold the description in one field.
 constexpr size_t kMostWeight = bson::kMaxDocumentBytes - (1 << 20);
+constexpr size_t kMostBytes = bson::kMaxDocumentBytes - 1024;
 constexpr size_t kChangeWeight = 8;  // Besides its path and its value.
+// The most that an event takes beyond that weight: for a removal, for a truncation, and for each
+// part of a path in `disambiguatedPaths`.
+constexpr size_t kRemovalExtra = 6, kTruncationExtra = 32, kPartExtra = 11;
 
 // The fields of `container` from `element` on.
 std::string_view From(const Element& element, View container) {
@@ -171,7 +175,7 @@ class Differ {
       weight_ += now.bytes().size();
     }
     path_.resize(parent_size);
-    return weight_ <= most_weight_;
+    return weight_ <= most_weight_ && weight_ + extra_ <= kMostBytes;
   }
 
   bool Descend(Value old, Value now, Place place) {
@@ -180,13 +184,14 @@ class Differ {
       return false;
     }
     const size_t size = out_.size();
-    const size_t weight = weight_;
+    const size_t weight = weight_, extra = extra_;
     const bool told = now.is(Type::kArray) ? Elements(old.AsView(), now.AsView(), place)
                                            : Fields(old.AsView(), now.AsView(), place);
     const size_t whole = kChangeWeight + path_.size() + now.bytes().size();
     if (told && (by_operators_ || weight_ - weight < whole)) return true;
     out_.resize(size);
     weight_ = weight;
+    extra_ = extra;
     return false;
   }
 
@@ -194,6 +199,10 @@ class Differ {
     PutFixed(out_, kind);
     PutBytes(out_, path_);
     weight_ += kChangeWeight + path_.size();
+    if (kind == static_cast<uint8_t>(Kind::kRemove)) extra_ += kRemovalExtra;
+    if (kind == static_cast<uint8_t>(Kind::kTruncate)) extra_ += kTruncationExtra;
+    if (path_.find(kFieldMark) == std::string::npos) return;
+    extra_ += kChangeWeight + 2 * path_.size() + kPartExtra * (std::ranges::count(path_, '.') + 1);
   }
 
   const View root_;
@@ -202,6 +211,7 @@ class Differ {
   std::string path_;
   std::string out_;
   size_t weight_ = 0;  // About the size of the changes so far in an event.
+  size_t extra_ = 0;   // With this, at least their size in an expanded event.
 };
 
 Value ValueAt(View document, Type type, uint64_t offset) {

@@ -14,7 +14,8 @@ namespace underway::watch {
 class Stages {
  public:
   // Borrows `pipeline`, and passes over its first stage. Throws for one that streams do not allow.
-  Stages(bson::View pipeline, const expr::Variables& variables);
+  // With `looks_up`, an event may differ each time that it is made.
+  Stages(bson::View pipeline, const expr::Variables& variables, bool looks_up);
 
   // Those that come before any other stage.
   std::span<const filter::Filter> first_filters() const { return first_filters_; }
@@ -26,8 +27,14 @@ class Stages {
   // Nothing if it is filtered out, or else the event or its fragments. Throws if its `_id` was
   // changed, or it is too large.
   std::vector<bson::Document> Apply(bson::Document event, Token token) const;
+  // The fragments that follow `given`, which is within this event. Throws
+  // Code::kChangeStreamFatalError if the event no longer has them.
+  std::vector<bson::Document> ApplyAfter(bson::Document event, Token given) const;
 
  private:
+  std::optional<bson::Document> Transform(bson::Document event) const;
+
+  const bool looks_up_;
   std::vector<filter::Filter> first_filters_;
   std::vector<std::variant<filter::Filter, project::Projection>> rest_;
   bool splits_ = false;

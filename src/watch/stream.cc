@@ -43,7 +43,7 @@ Stream::~Stream() { cache_->RemoveStream(); }
 
 void Stream::Start() {
   variables_ = expr::Variables::FromLet(spec_.let, SetMillis(), spec_.collator);
-  stages_.emplace(spec_.pipeline, variables_);
+  stages_.emplace(spec_.pipeline, variables_, spec_.form.after == event::Image::kLookup);
   interest_ = Interest::Of(spec_.scope, spec_.form, stages_->first_filters());
   const store::Snapshot& now = SnapshotWith(0);
   replica::Replica& replica = member_.replica();
@@ -143,6 +143,7 @@ bool Stream::Step() {
 
 // Returns whether it has come to an entry of interest, rather than to the chunk's end.
 bool Stream::SkipWithin(const Chunk& chunk) {
+  if (token_.within_event() && token_.position == next_) return true;  // Its rest is owed.
   if (!asked_at_) asked_at_ = member_.store().Current()->position();
   const Position from =
       std::exchange(next_, chunk.Seek(next_, interest_, member_.store(), *asked_at_));
@@ -186,7 +187,7 @@ void Stream::Take(const event::Event& event) {
                            stages_->AlwaysRejects(Describe(event, token))))) {
     FailNotFound("its event is not one of this stream's");
   }
-  if (shown && (token > token_ || (given && token_.part != Token::kWhole))) Show(event, token);
+  if (shown && (token > token_ || (given && token_.within_event()))) Show(event, token);
   if (spec_.scope.EndsAt(event)) {
     const Token last = WithPart(token, Token::kInvalidate);
     bson::Builder out;
@@ -202,7 +203,10 @@ void Stream::Take(const event::Event& event) {
 }
 
 void Stream::Show(const event::Event& event, Token token) try {
-  for (bson::Document& each : stages_->Apply(Describe(event, token), token)) {
+  bson::Document described = Describe(event, token);
+  for (bson::Document& each : SameEvent(token, token_) && token_.within_event()
+                                  ? stages_->ApplyAfter(std::move(described), token_)
+                                  : stages_->Apply(std::move(described), token)) {
     // A fragment begins with its token and this field.
     if ((++each.begin())->name == "splitEvent") token = Token::Parse(each["_id"].AsView());
     if (token > token_) ready_.emplace_back(token, std::move(each));

@@ -26,16 +26,18 @@ Token Token::Parse(bson::View document) {
   }
   const std::string bytes = absl::HexStringToBytes(text);
   Reader in(bytes);
-  if (bytes.size() != kBytes || in.Fixed<uint8_t>() != kTimeTag || bytes.back() != kFormat) {
+  const bool has_rest = bytes.size() == kBytes + sizeof rest;
+  if ((bytes.size() != kBytes && !has_rest) || in.Fixed<uint8_t>() != kTimeTag ||
+      bytes.back() != kFormat) {
     Fail(Code::kChangeStreamFatalError, "the resume token was not found: it is not Underway's");
   }
   return {LoadBigEndian64(in.Take(8).data()), Position(LoadBigEndian64(in.Take(8).data())),
           LoadBigEndian32(in.Take(4).data()), in.Fixed<uint8_t>(),
-          LoadBigEndian64(in.Take(8).data())};
+          LoadBigEndian64(in.Take(8).data()), has_rest ? LoadBigEndian64(in.Take(8).data()) : 0};
 }
 
 void Token::AddTo(bson::Builder& out, std::string_view name) const {
-  char text[2 * kBytes];
+  char text[2 * (kBytes + sizeof rest)];
   char* end = text;
   const auto put = [&end](auto big_endian) {
     for (int shift = 8 * sizeof big_endian - 4; shift >= 0; shift -= 4) {
@@ -48,6 +50,7 @@ void Token::AddTo(bson::Builder& out, std::string_view name) const {
   put(number);
   put(part);
   put(history_id);
+  if (rest != 0) put(rest);
   put(kFormat);
   out.Open(name).Add("_data", std::string_view(text, end)).Close();
 }

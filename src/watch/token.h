@@ -15,8 +15,9 @@ struct Token {
   // As `number`. Both are past the entry at `position`, and the first is also just before `time`.
   static constexpr uint32_t kBeforeTime = 0;
   static constexpr uint32_t kAfterEntry = UINT32_MAX;
-  // As `part`. The fragments of a split event count from 1.
+  // As `part`. The fragments of a split event count from 1, but for the last.
   static constexpr uint8_t kWhole = 0;
+  static constexpr uint8_t kLastFragment = 253;
   static constexpr uint8_t kPassedOver = 254;
   static constexpr uint8_t kInvalidate = 255;
 
@@ -26,6 +27,7 @@ struct Token {
   void AddTo(bson::Builder& out, std::string_view name) const;
 
   bool within_entry() const { return number != kBeforeTime && number != kAfterEntry; }
+  bool within_event() const { return part != kWhole && part < kLastFragment; }
   friend auto operator<=>(const Token&, const Token&) = default;
 
   uint64_t time = 0;
@@ -33,6 +35,8 @@ struct Token {
   uint32_t number = kAfterEntry;  // Of the event in its entry.
   uint8_t part = kWhole;
   uint64_t history_id = 0;  // Of that entry.
+  // Within an event that has a looked-up document: the checksum of the fields still to come.
+  uint64_t rest = 0;
 };
 
 }  // namespace underway::watch

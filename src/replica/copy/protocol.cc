@@ -23,9 +23,10 @@ enum class Verb : uint8_t {
   kReadLog = 3,
   kClose = 4,
   kReadCommitted = 5,
-  kRecheck = 6,      // Only advice, so it may go to a release before 0.5, which refuses it.
-  kJobsLeft = 7,     // Likewise.
-  kReadHistory = 8,  // From set version 7.
+  kRecheck = 6,           // Only advice, so it may go to a release before 0.5, which refuses it.
+  kJobsLeft = 7,          // Likewise.
+  kReadHistory = 8,       // From set version 7.
+  kReadNamedHistory = 9,  // Likewise, after the entries' history id. Release 0.6.0 refuses it.
 };
 
 // A request is a verb and three numbers. An answer is its body, an error code or 0, and a checksum.
@@ -122,6 +123,16 @@ std::string Answer(std::string_view request, const MemberId& receiver, Checkpoin
       log::PutEntries(out,
                       ReadOwnHistory(resources, Position(second), std::min(third, kChunkBytes)));
       return out;
+    case Verb::kReadNamedHistory: {
+      CheckSet(first, resources.node.status());
+      // First, since a copy may replace an undone history meanwhile, and never the reverse.
+      const uint64_t id = resources.machine.HistoryIdAt(Position(second));
+      auto entries = ReadOwnHistory(resources, Position(second), std::min(third, kChunkBytes));
+      KeepHistory(entries, id, resources.machine);
+      PutFixed(out, id);
+      log::PutEntries(out, entries);
+      return out;
+    }
     case Verb::kRecheck:
       checkpoints.Recheck(first, second);
       return out;
@@ -222,6 +233,15 @@ std::vector<raft::Entry> RemoteCheckpoints::ReadCommitted(uint64_t set_id, raft:
 std::vector<raft::Entry> RemoteCheckpoints::ReadHistory(uint64_t set_id, Position first,
                                                         size_t max_bytes) {
   return CallForEntries(Request(Verb::kReadHistory, set_id, first.number(), max_bytes));
+}
+
+RemoteCheckpoints::NamedHistory RemoteCheckpoints::ReadNamedHistory(uint64_t set_id, Position first,
+                                                                    size_t max_bytes) {
+  const raft::Payload answer(
+      Call(Request(Verb::kReadNamedHistory, set_id, first.number(), max_bytes) + kMayPack,
+           kReadPatience));
+  const auto id = Reader(answer.bytes()).Fixed<uint64_t>();
+  return {id, log::DecodeEntries(answer.Share(answer.bytes().substr(sizeof id)))};
 }
 
 void RemoteCheckpoints::Recheck(uint64_t id, size_t file) {

@@ -4,14 +4,10 @@ import contextlib
 import time
 
 from harness import underway, wait_until
-from known_bugs import known_bug, outcome
-from pymongo.errors import PyMongoError
+from pymongo.errors import OperationFailure, PyMongoError
 from replica_tools import FaultyDisk, reconfigure
 
-HISTORY_LOST = "error 286"
 
-
-@known_bug("KB1325", "a member fetches history from one that holds what a force has undone")
 def test_a_stream_gives_no_change_that_a_force_has_undone(make_set):
     members = make_set(3)
     returning, reader, survivor = members.members
@@ -45,7 +41,13 @@ def test_a_stream_gives_no_change_that_a_force_has_undone(make_set):
         reply = reader.client.shop.command("aggregate", "orders", pipeline=stages, cursor={})
         return [event["fullDocument"]["history"] for event in reply["cursor"]["firstBatch"]]
 
-    wait_until(lambda: outcome(read) == HISTORY_LOST, "the history to be gone")
+    def is_lost():
+        try:
+            assert "undone" not in read()
+        except OperationFailure as error:
+            return error.code == 286
+
+    wait_until(is_lost, "the history to be gone")
     FaultyDisk(returning).fail("hang", "incoming")  # Its copy lasts, as a large one would.
     returning.start()
     joining = {returning: {"votes": 0, "priority": 0}}
