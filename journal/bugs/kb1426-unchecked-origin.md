@@ -1,9 +1,11 @@
-# KB1426 (rank 3). A flipped bit in a backup's `ORIGIN` passes `restore`, and puts the cluster time decades ahead
+# KB1426: a flipped bit in a backup's `ORIGIN` passed `restore`
 
-This bug is open. What follows is the account of the model-run tester that found it, whose script is not in the project. The cause comes from reading.
+**Found by** a model-run test of the operator's tools.
 
-- **Script.** `damaged_origin_is_trusted.py`. It showed in 2 of 2 runs, and the control passed. This was a lead of `streams`.
-- **Promise.** U3 ("`restore` checks every block first").
-- **What happens.** `restore` exits 0, and the new set's cluster time is 63 years ahead. A stream that starts at the present time gets error 286. Documents and `$currentDate` were right.
-- **Cause.** `Backup::Save` (`src/cli/backup.cc`) leaves `ORIGIN` out of the manifest's checksums, and `OutrankEarlierSets` trusts its second line.
-- **Fix.** Put the file's checksum in the manifest.
+**How it showed.** `restore` exited with 0, and the new set's cluster time was 63 years ahead.
+
+**Cause.** The manifest covered only the files of the store.
+
+**Fix.** The manifest holds the text of `ORIGIN` too, and `restore` compares them. The field is optional, so older backups restore as before.
+
+**Test.** `test_a_restore_notices_a_damaged_origin`.

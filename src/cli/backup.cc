@@ -21,6 +21,7 @@
 #include "replica/directory.h"
 #include "replica/log_tail.h"
 #include "replica/restored_store.h"
+#include "replica/small_file.h"
 #include "store/check.h"
 
 namespace underway::cli {
@@ -39,11 +40,13 @@ constexpr int32_t kVersion = 2;
 struct Contents {
   Position position = 0;
   std::vector<SavedFile> files;
+  std::optional<std::string> origin;  // What that file holds. Releases before 0.6.1 do not say.
 };
 
 void Fields(Contents& contents, auto&& field) {
   field("position", contents.position);
   field("files", contents.files);
+  field("origin", contents.origin);
 }
 
 // Releases before 0.5 do not say.
@@ -143,8 +146,8 @@ struct Backup : SetOptions {
     store::CheckCheckpoint(directory / "store");
     if (!origin.empty()) {
       const uint64_t seconds = client.clock().time() >> kSecondsShift;
-      log::Disk::Real().Replace(directory / replica::kOriginName,
-                                fmt::format("{}\n{}", of_origin ? origin : "", seconds));
+      contents.origin = fmt::format("{}\n{}", of_origin ? origin : "", seconds);
+      log::Disk::Real().Replace(directory / replica::kOriginName, *contents.origin);
     }
     log::Disk::Real().Replace(directory / "manifest",
                               bson::EncodeRecord(contents, has_tail ? kVersion : 1).bytes());
@@ -252,13 +255,22 @@ struct Restore : CommonOptions {
     if (time) {
       RestoreArchive(backup, *time, directory);
     } else {
-      if (!fs::exists(backup / replica::kLeftOutName)) Verify();
+      fs::exists(backup / replica::kLeftOutName) ? VerifyLeftOut() : Verify();
       member::RestoreBackup(backup / "store", directory);
     }
     return PrintDone(
         fmt::format("Restored into {}. Serve it to found a new set. Its TTL indexes and unfinished "
                     "statements stay held until you resume them.",
                     directory.string()));
+  }
+
+  // Its other files check themselves.
+  void VerifyLeftOut() const {
+    const std::string digest = replica::ReadIfPresent(backup / replica::kLeftOutName);
+    const fs::path tail = backup / "store" / replica::kLogTailName;
+    if (!digest.empty() && (!fs::exists(tail) || digest != replica::DigestLogTail(tail))) {
+      Fail(Code::kDataCorruptionDetected, "the log in {} is damaged", tail.string());
+    }
   }
 
   void Verify() const {
@@ -276,6 +288,10 @@ struct Restore : CommonOptions {
       if (!archive::Matches(backup / "store" / file.name, file)) {
         Fail(Code::kDataCorruptionDetected, "the backup's {} is damaged", file.name);
       }
+    }
+    if (contents.origin &&
+        *contents.origin != replica::ReadIfPresent(backup / replica::kOriginName)) {
+      Fail(Code::kDataCorruptionDetected, "the backup's {} is damaged", replica::kOriginName);
     }
     const auto present =
         std::ranges::count_if(fs::recursive_directory_iterator(backup / "store"),

@@ -110,18 +110,34 @@ std::string_view Input::ReadBlock(Handle handle, std::string& buffer) const {
   return block.Unpack(Room(buffer, block.size()));
 }
 
-Summary::Summary(const Input& input) {
+bool HasMagic(const Input& input) {
   std::string buffer;
-  const std::string_view footer = input.Read({input.size - kFooterBytes, kFooterBytes}, buffer);
-  if (Load<uint64_t>(&footer[kVersionOffset + sizeof(uint32_t)]) != kMagic) Damaged();
-  RequireKnown(Load<uint32_t>(&footer[kVersionOffset]) == kFormatVersion, "version");
-  RequireKnown(footer[0] == kXxh3, "checksum");
-  Reader handles(footer.substr(1));
-  const Handle directory{handles.Varint(), handles.Varint()};
-  index = {handles.Varint(), handles.Varint()};
+  return input.size >= kFooterBytes &&
+         Load<uint64_t>(input.Read({input.size - sizeof kMagic, sizeof kMagic}, buffer).data()) ==
+             kMagic;
+}
 
+Footer::Footer(const Input& input) {
+  std::string buffer;
+  const uint64_t end = input.size - kFooterBytes;
+  const std::string_view bytes = input.Read({end, kFooterBytes}, buffer);
+  if (Load<uint64_t>(&bytes[kVersionOffset + sizeof(uint32_t)]) != kMagic ||
+      Load<uint32_t>(&bytes[kVersionOffset]) != kFormatVersion || bytes[0] != kXxh3) {
+    Damaged();
+  }
+  Reader handles(bytes.substr(1, kVersionOffset - 1));
+  for (Handle* handle : {&directory, &index}) {
+    *handle = {handles.Varint(), handles.Varint()};
+    if (handle->offset > end || handle->size > end - handle->offset) Damaged();
+  }
+}
+
+Summary::Summary(const Input& input) {
+  const Footer footer(input);
+  index = footer.index;
+  std::string buffer;
   std::optional<Handle> properties;
-  for (Block blocks(input.ReadBlock(directory, buffer)); !blocks.done();) {
+  for (Block blocks(input.ReadBlock(footer.directory, buffer)); !blocks.done();) {
     Reader value(blocks.NextValue());
     const Handle handle{value.Varint(), value.Varint()};
     const std::string_view name = blocks.key();

@@ -119,6 +119,17 @@ struct Input {
   uint64_t size;
 };
 
+// Every reader of tables refuses a file without it.
+bool HasMagic(const Input& input);
+
+// No checksum covers it, and every release wrote the same kind. So any other kind is damage.
+struct Footer {
+  explicit Footer(const Input& input);
+
+  Handle directory;
+  Handle index;
+};
+
 // What the end of a table says of the rest.
 struct Summary {
   explicit Summary(const Input& input);

@@ -2,14 +2,19 @@
 
 #include <fcntl.h>
 #include <rocksdb/file_system.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <optional>
 #include <system_error>
+#include <tuple>
 
 #include "base/disk_wait.h"
+#include "base/error.h"
+#include "engine/device_probe.h"
+#include "engine/table_blocks.h"
 
 namespace underway::engine {
 namespace {
@@ -81,7 +86,7 @@ class ReadOnlyFile : public rocksdb::FSRandomAccessFile {
       } else if (errno != EINTR) {
         const bool of_medium = errno == EIO || errno == EBADMSG || errno == EUCLEAN;
         IOStatus failure = FromErrno(path_);
-        if (!of_medium || !DeviceAnswers()) return failure;
+        if (!of_medium || !DeviceAnswers(fd_, path_)) return failure;
         if (++failures == kReadTries) return IOStatus::Corruption(failure.ToString());
       }
     }
@@ -106,16 +111,43 @@ class ReadOnlyFile : public rocksdb::FSRandomAccessFile {
   }
 
  private:
-  // A bad sector leaves an end of the file readable, and an outage does not.
-  bool DeviceAnswers() const {
-    posix_fadvise(fd_, 0, 0, POSIX_FADV_DONTNEED);
-    char byte = 0;
-    return pread(fd_, &byte, 1, 0) == 1 || pread(fd_, &byte, 1, lseek(fd_, 0, SEEK_END) - 1) == 1;
-  }
-
   const std::string path_;
   const int fd_;
 };
+
+// The manifest and the other small files, whose bad sectors are damage too.
+class SequentialFile : public rocksdb::FSSequentialFile {
+ public:
+  SequentialFile(std::string path, int fd) : file_(std::move(path), fd) {}
+
+  IOStatus Read(size_t size, const rocksdb::IOOptions& options, rocksdb::Slice* result,
+                char* scratch, rocksdb::IODebugContext* debug) override {
+    IOStatus status = file_.Read(offset_, size, options, result, scratch, debug);
+    offset_ += result->size();
+    return status;
+  }
+
+  IOStatus Skip(uint64_t size) override {
+    offset_ += size;
+    return IOStatus::OK();
+  }
+
+ private:
+  const ReadOnlyFile file_;
+  uint64_t offset_ = 0;
+};
+
+// RocksDB would allocate whatever size a footer names, and skip checksums if it says so.
+IOStatus CheckFooter(const ReadOnlyFile& file, const std::string& path, int fd) try {
+  struct stat found{};
+  if (fstat(fd, &found) != 0) return FromErrno(path);
+  const sst::Input input{file, path, static_cast<uint64_t>(found.st_size)};
+  if (sst::HasMagic(input)) std::ignore = sst::Footer(input);
+  return IOStatus::OK();
+} catch (const Error& error) {
+  return error.code() == Code::kDataCorruptionDetected ? IOStatus::Corruption(path, error.what())
+                                                       : IOStatus::IOError(error.what());
+}
 
 class LocalFiles : public rocksdb::FileSystemWrapper {
  public:
@@ -150,7 +182,18 @@ class LocalFiles : public rocksdb::FileSystemWrapper {
     if (AvoidsDisk()) return Refuse();
     const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (fd < 0) return FromErrno(path);
-    *file = std::make_unique<ReadOnlyFile>(path, fd);
+    auto table = std::make_unique<ReadOnlyFile>(path, fd);
+    IOStatus status = CheckFooter(*table, path, fd);
+    if (status.ok()) *file = std::move(table);
+    return status;
+  }
+
+  IOStatus NewSequentialFile(const std::string& path, const rocksdb::FileOptions& /*options*/,
+                             std::unique_ptr<rocksdb::FSSequentialFile>* file,
+                             rocksdb::IODebugContext* /*debug*/) override {
+    const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+    if (fd < 0) return FromErrno(path);
+    *file = std::make_unique<SequentialFile>(path, fd);
     return IOStatus::OK();
   }
 };

@@ -13,6 +13,7 @@
 namespace underway::replica {
 
 // A folder in `damaged` that is a backup, except that a file of this name stands for its manifest.
+// That holds DigestLogTail, or nothing if a release before 0.6.1 wrote it.
 inline constexpr std::string_view kLeftOutName = "left-out";
 inline constexpr std::string_view kLoggedName = "LOGGED";
 // In a backup, and in the directory that it is restored into: the Origin of its data, if known.

@@ -35,6 +35,15 @@ Position SaveLogTail(const log::Log& log, Position after, const fs::path& direct
   return after;
 }
 
+std::string DigestLogTail(const fs::path& directory) {
+  uint64_t sum = 0;  // Does not depend on the order of the listing.
+  for (const std::string& name : log::Disk::Real().List(directory)) {
+    const auto file = log::Disk::Real().Open(directory / name);
+    sum += Checksum(file->Read(0, file->Size()), Checksum(name));
+  }
+  return fmt::format("{:016x}\n", sum);
+}
+
 void ApplyLogTail(const fs::path& directory, StateMachine& machine) {
   History history = machine.AppliedHistory();
   for (Position position = machine.AppliedPosition(); fs::exists(FileAfter(position, directory));) {

@@ -17,6 +17,9 @@ inline constexpr std::string_view kLogTailName = "log-tail";  // A folder of the
 // Creates `directory`, with the entries that follow `after`. Returns the position of the last.
 Position SaveLogTail(const log::Log& log, Position after, const std::filesystem::path& directory);
 
+// Changes with any byte or name in `directory`. Its files have no checksums of their own.
+std::string DigestLogTail(const std::filesystem::path& directory);
+
 // `machine` must be at the position that the entries follow.
 void ApplyLogTail(const std::filesystem::path& directory, StateMachine& machine);
 

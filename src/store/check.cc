@@ -36,22 +36,16 @@ rocksdb::Options ReadingOptions() {
   return options;
 }
 
-// Damage to a footer can read as a feature that RocksDB does not know.
-void RequireIntact(const rocksdb::Status& status, const fs::path& path) {
-  const bool misread = status.IsNotSupported() || status.IsInvalidArgument();
-  Require(misread ? rocksdb::Status::Corruption(status.ToString()) : status,
-          "read " + path.string());
-}
-
 }  // namespace
 
 void CheckFile(const fs::path& file) {
   if (!IsTable(file)) return;
   rocksdb::SstFileReader reader(ReadingOptions());
-  RequireIntact(reader.Open(file), file);
+  const std::string action = "read " + file.string();
+  Require(reader.Open(file), action);
   rocksdb::ReadOptions options = BaseReadOptions();
   options.readahead_size = kReadAheadBytes;
-  RequireIntact(reader.VerifyChecksum(options), file);
+  Require(reader.VerifyChecksum(options), action);
 }
 
 void CheckCheckpoint(const fs::path& directory) {

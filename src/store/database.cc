@@ -396,8 +396,7 @@ engine::Outcome Database::Find(Family family, engine::FamilyLookup::Search& sear
   }
   return outcome;
 } catch (const Error& error) {
-  // Damage to a footer can read as a feature that this release does not know.
-  if (error.code() == Code::kDataCorruptionDetected || error.code() == Code::kUnsupportedFormat) {
+  if (error.code() == Code::kDataCorruptionDetected) {
     RequireRead(rocksdb::Status::Corruption(error.what()), family);
   }
   throw;
@@ -612,6 +611,13 @@ void Database::Recheck(const std::filesystem::path& table) {
 
 void Database::Recheck(Family family) {
   ForEachTable(Pin(family), [&](int /*level*/, const auto& table) { RecheckPinned(table); });
+}
+
+void Database::RecheckManifest() const {
+  std::vector<std::string> families;
+  const rocksdb::Status status =
+      rocksdb::DB::ListColumnFamilies(db_->GetDBOptions(), directory_, &families);
+  if (status.IsCorruption() && !retired_) on_fault_(ToError(status, "read the store's manifest"));
 }
 
 void Database::Stop(const Error& error) {

@@ -137,6 +137,7 @@ class Database {
   // Reads the table of this name, if it is still in use, and reports any damage.
   void Recheck(const std::filesystem::path& table);
   void Recheck(Family family);
+  void RecheckManifest() const;
 
   engine::KeyFilters& key_filters() const { return *key_filters_; }
   Gaps& gaps() const { return *gaps_; }

@@ -317,7 +317,7 @@ std::shared_ptr<void> Store::PostponeCompactions() {
   return {nullptr, [held](void* /*nothing*/) { held->postponer().EndJob(); }};
 }
 
-Position Store::Checkpoint(const fs::path& directory) {
+Position Store::Checkpoint(const fs::path& directory) try {
   rocksdb::Env& env = state_->tuning.env;
   const std::shared_ptr<Database> source = database();
   RequireWhole(*Current());
@@ -344,6 +344,14 @@ Position Store::Checkpoint(const fs::path& directory) {
   engine::SyncDirectory(env, directory / kFilesDirectory);
   WriteMarker(env, directory, 0);
   return ReadPosition(state_->tuning, directory);
+} catch (const Error& error) {
+  // Only a checkpoint reads the manifest of an open store. It reads the position too.
+  if (error.code() == Code::kDataCorruptionDetected) {
+    const std::shared_ptr<Database> source = database();
+    source->RecheckManifest();
+    source->Recheck(Family::kMeta);
+  }
+  throw;
 }
 
 void Store::Install(const fs::path& directory) {

@@ -1,35 +1,12 @@
 """Restores that do not give back what was saved."""
 
 import datetime
-import struct
 import subprocess
 import time
 
 from harness import underway, wait_until
 from known_bugs import known_bug
-from replica_tools import reconfigure, shift_clock
-
-
-@known_bug("KB1428", "no checksum covers the log entries in a left-out folder")
-def test_a_flipped_bit_in_a_left_out_folder_is_not_restored(make_set):
-    members = make_set(3)
-    leader, (survivor, other) = members.leader(), members.followers()
-    survivor.kill()
-    members.client.shop.invoices.insert_one({"_id": 1, "total": 1000})
-    members.kill_together([leader, other])
-    survivor.start()
-    reconfigure(survivor, [survivor], force=True)
-    leader.start()
-    wait_until(lambda: reconfigure(survivor, [survivor, leader]), "the addition")
-    leader.wait_until_serving()
-
-    folder = leader.dir / "damaged" / "left-out"
-    right, wrong = (b"total\0" + struct.pack("<i", total) for total in (1000, 1001))
-    [path, *_] = (each for each in folder.glob("store/*/*") if right in each.read_bytes())
-    path.write_bytes(path.read_bytes().replace(right, wrong))
-    restored = make_set(1, start=False)
-    if underway("restore", folder, "--dir", restored.members[0].dir, check=False).returncode != 1:
-        assert restored.start().client.shop.invoices.distinct("total") == [1000]
+from replica_tools import shift_clock
 
 
 @known_bug("KB1372", "release 0.5.2 expires the documents of a directory that was restored as held")

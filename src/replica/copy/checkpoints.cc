@@ -243,7 +243,7 @@ void Checkpoints::SetAside(std::string_view name, Term term) {
   for (const Manifest::File& file : manifest.files) disk.Open(backup / "store" / file.name)->Sync();
   disk.SyncDirectory(backup / "store" / kLogTailName);
   disk.SyncDirectory(backup / "store");
-  disk.Replace(backup / kLeftOutName, "");
+  disk.Replace(backup / kLeftOutName, DigestLogTail(backup / "store" / kLogTailName));
   resources_.directory.SetAside(backup, term);
 }
 
