@@ -5,16 +5,13 @@
 **How it showed.** Of three members one had priority 0, and another was down during a unique build. It returned and showed as healthy. When the leader
 was killed, it led, and no insert succeeded while it built the index.
 
-**Cause.** The rules that keep each unique index on a majority counted holders that may never lead.
+**Cause.** Only a member with its own copy of a unique index could take inserts, and the holders that were left could not lead.
 
-**Fix.** Each rule now counts the holders that may lead. A returning member copies a store before it shows as healthy. Enforcement and `prepareUnique`
-wait for a needed member that is in reach and still building. A needed holder keeps its priority, and gets no turn in place.
+**First fix, undone.** Each rule counted only the holders that may lead. A returning member copied a store, enforcement waited for a slow member, and
+a needed holder kept its priority. That let a slow minority delay a build, and still failed if the leader died before the late member had returned.
 
-**Tests.** `test_holders_and_priorities.py` and `AUniqueIndexAwaitsEnoughHoldersThatMayLeadWhileOneIsBuilding`. The rules for `prepareUnique` and for
-turns have no test of their own.
+**Fix.** A leader that lacks the index [asks a member that has it](../design/borrowed-indexes.md). Every voter with the index is a holder again.
 
-**Rejected.** Letting a holder with priority 0 serve as leader, or waiting for a member that is down, would each break a promise.
+**Tests.** `test_holders_and_priorities.py`. It replaces the first fix's tests, and the expected failure for the case that was left.
 
-**Cost.** Beside voters with priority 0, a slow member that may lead can delay a unique build.
-
-**Not covered.** If the leader dies before the late member has caught up, inserts still wait for that member's build.
+**Cost.** While it borrows, each statement that adds a unique key takes a round trip more. A member of 0.6.0 cannot lend.

@@ -2,6 +2,6 @@
 
 A model-run tester of the fixes for jobs found it. The fix of KB1314 caused it. After the leader's death, the late third member led, and took no inserts until its own build ended.
 
-The member that is aside counted as a successor, but the lead goes to a whole member. It now counts like one of priority 0, so a third member that is building is awaited. `CoordinatorTest.AHolderThatIsAsideIsNoSuccessor` shows it.
+The member that is aside counted as a holder, but the lead goes to a whole member. A first fix awaited a third member that was building. It could not await one that was down, or KB1314 would have returned.
 
-A third member that is down is not awaited, or KB1314 would return. When it comes back, `Leader::JudgeIndexes` still counts the member that is aside, so the wait remains in that case.
+Now the leader [borrows the index](../design/borrowed-indexes.md) from the member that is aside, which keeps its other collections up to date. `test_inserts_go_on_if_only_the_member_that_is_aside_has_the_index` shows it.

@@ -10,5 +10,5 @@ serve the collection.
 **Fix.** While a voter is aside, the leader [refuses](../design/judging-changes-of-members.md) a change that leaves fewer than two working members
 that may lead.
 
-**Tests.** `test_the_leader_keeps_a_successor_during_a_turn`. The older `test_a_paused_turn_ends_if_no_other_member_may_lead` used the change that is
+**Tests.** `test_the_leader_keeps_a_successor_during_a_turn`, which wants a write within 8 s while the migrating member's disk hangs. The older `test_a_paused_turn_ends_if_no_other_member_may_lead` used the change that is
 now refused, so it reaches the same state by two deaths in a set of five.

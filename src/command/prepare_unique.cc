@@ -4,7 +4,6 @@
 
 #include "command/mirroring.h"
 #include "command/users.h"
-#include "coordinator/report.h"
 #include "job/engine.h"
 #include "member/member.h"
 #include "store/store.h"
@@ -12,25 +11,6 @@
 
 namespace underway::command {
 namespace {
-
-// A majority, and so many that may lead that no crash leaves the lead to one that is still
-// building.
-bool AreEnough(const std::set<MemberId>& enforcers, const replica::Status& status) {
-  size_t voters = 0;
-  std::set<MemberId> passive;
-  bool successor_lacks = false;
-  for (const replica::MemberStatus& member : status.members) {
-    if (!member.voter) continue;
-    ++voters;
-    if (member.placement.priority == 0) {
-      passive.insert(member.id);
-    } else {
-      successor_lacks |= member.reachable && !enforcers.contains(member.id);
-    }
-  }
-  return 2 * enforcers.size() > voters &&
-         (!successor_lacks || coordinator::OutlastsAnyMinority(enforcers, passive, voters));
-}
 
 // Members report a change of the catalog as soon as they have applied it.
 constexpr std::chrono::seconds kPatience{5};
@@ -47,8 +27,9 @@ struct Attempt {
       const catalog::Collection* collection = catalog.Find(change.ns);
       const catalog::Index* index = collection ? collection->FindIndex(change.index) : nullptr;
       if (index == nullptr || index->RefusesDuplicates()) return;
-      if (AreEnough(member.jobs().Enforcers(catalog, index->job), member.replica().status()))
-        return;
+      const auto voters =
+          std::ranges::count_if(member.replica().status().members, &replica::MemberStatus::voter);
+      if (2 * std::ssize(member.jobs().Enforcers(catalog, index->job)) > voters) return;
       Fail(kUnsatisfiableCommitQuorum,
            "prepareUnique needs a majority of members that each have '{}' and every unique index: "
            "wait for their builds, and ask again",

@@ -98,31 +98,24 @@ void CheckForcedAsAsked(const replica::Status& status, const raft::ConfigMember&
 constexpr std::chrono::seconds kEnforcersPatience{5};
 constexpr std::chrono::milliseconds kEnforcersPoll{20};
 
-// Whether members that have every unique index go, or may no longer lead, and too many stay that
-// are still building one.
-bool LeavesTooFewEnforcers(Call& call, const raft::Config& wanted) {
+// Whether members that have every unique index go, and too many stay that are still building one.
+bool LeavesTooFewEnforcers(Call& call, const std::vector<MemberId>& members) {
   const std::shared_ptr<const store::Snapshot> snapshot = call.member().store().Current();
   if (!call.member().machine().RefusesDuplicates()) return false;
   const std::set<MemberId> enforcers = call.member().jobs().Enforcers(snapshot->catalog());
-  struct Group {
-    size_t kept = 0;
-    bool one_goes = false, one_lacks = false;
-  } voting, electable;
-  size_t voters = 0;
+  size_t voters = 0, kept = 0;
+  bool one_goes = false, one_lacks = false;
   for (const replica::MemberStatus& member : call.member().replica().status().members) {
-    if (!member.voter) continue;
-    const bool enforces = enforcers.contains(member.id), votes = wanted.IsVoter(member.id);
-    const auto count = [&](Group& group, bool before, bool after) {
-      group.one_goes |= enforces && before && !after;
-      group.kept += enforces && after ? 1 : 0;
-      group.one_lacks |= after && member.reachable && !enforces;
-    };
-    voters += votes ? 1 : 0;
-    count(voting, true, votes);
-    count(electable, member.placement.priority > 0, votes && wanted.PriorityOf(member.id) > 0);
+    const bool enforces = enforcers.contains(member.id);
+    if (std::ranges::count(members, member.id) == 0) {
+      one_goes |= enforces;
+    } else if (member.voter) {
+      ++voters;
+      kept += enforces ? 1 : 0;
+      one_lacks |= member.reachable && !enforces;
+    }
   }
-  return (voting.one_goes && voting.one_lacks && 2 * voting.kept <= voters) ||
-         (electable.one_goes && electable.one_lacks && 2 * electable.kept < voters);
+  return one_goes && one_lacks && 2 * kept <= voters;
 }
 
 void Reconfig(Call& call) {
@@ -146,13 +139,12 @@ void Reconfig(Call& call) {
   }
   if (replica.WritableTerm() == 0) throw NotPrimaryError();
   const uint64_t version = std::max<int64_t>(0, ToInteger(config["version"]));
-  if (LeavesTooFewEnforcers(call, wanted)) {
+  if (LeavesTooFewEnforcers(call, wanted.Voters())) {
     if (Clock::now() < call.started() + kEnforcersPatience) {
       return call.WakeAt(Clock::now() + kEnforcersPoll, Reconfig);
     }
     Fail(Code::kNewReplicaSetConfigurationIncompatible,
-         "that would leave a unique index on no majority that can lead, and one crash could then "
-         "stop inserts: "
+         "that would leave a unique index on no majority, and one crash could then stop inserts: "
          "wait until the other members have built it");
   }
   replica.ChangeMembership(std::move(wanted.members), call.AwaitSuccess(nothing), version);

@@ -45,7 +45,7 @@ class Round {
     if (!IsUnique(view_, job) || (job.enforced && own.verdict_clean)) {
       out.changes.emplace_back(catalog::CommitJob{.job = job.id, .keep_controls = true});
     } else if (own.complete && !job.enforced && !enforcing_ && own_.has_all_enforced &&
-               ((IsMajority(view_, Fit(job)) && !AwaitsSuccessor(job)) || LeavesNobodyUnfit(job))) {
+               (IsMajority(view_, Fit(job)) || LeavesNobodyUnfit(job))) {
       // One at a time: the next needs a majority that holds this one too.
       enforcing_ = true;
       out.changes.emplace_back(catalog::Enforce{job.id});
@@ -80,22 +80,6 @@ class Round {
   bool LeavesNobodyUnfit(const Job& job) const {
     return view_.on_empty.contains(job.id) && !job.paused && job.docs_per_second == 0 &&
            std::ranges::includes(job.votes, view_.reachable);
-  }
-
-  // A leader without the index holds writes, and a holder with priority 0 cannot stand in for it. A
-  // member that is away is not awaited, since it copies a store when it returns.
-  bool AwaitsSuccessor(const Job& job) const {
-    const std::set<MemberId> fit = Fit(job);
-    std::set<MemberId> passed_over = view_.passive;
-    for (const auto& [member, report] : reports_) {
-      if (report->aside) passed_over.insert(member);  // The lead goes to a member that is whole.
-    }
-    if (OutlastsAnyMinority(fit, passed_over, view_.voters.size())) return false;
-    return std::ranges::any_of(view_.reachable, [&](const MemberId& member) {
-      if (fit.contains(member) || view_.passive.contains(member)) return false;
-      return !reports_.contains(member) ||
-             (reports_.at(member)->has_all_enforced && !Of(member, job).stalled);
-    });
   }
 
   // The members that hold every enforced index, and those of `job`.

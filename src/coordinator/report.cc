@@ -90,13 +90,6 @@ bool IsUnique(const View& view, const catalog::Job& build) {
   });
 }
 
-bool OutlastsAnyMinority(const std::set<MemberId>& holders, const std::set<MemberId>& passive,
-                         size_t voters) {
-  const size_t electable =
-      std::ranges::count_if(holders, [&](const MemberId& m) { return !passive.contains(m); });
-  return 2 * electable >= voters;
-}
-
 bool IsMajority(const View& view, const std::set<MemberId>& members) {
   const auto count =
       std::ranges::count_if(members, [&](const MemberId& m) { return view.voters.contains(m); });

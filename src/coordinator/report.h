@@ -52,7 +52,6 @@ struct View {
   // The rest matters only on a leader whose term's first entry is applied.
   bool leading = false;
   std::set<MemberId> voters;
-  std::set<MemberId> passive;  // Those of them with priority 0.
   std::set<MemberId> nonvoters;
   std::set<MemberId> reachable;       // Verified voters heard from lately, itself included.
   std::set<catalog::JobId> on_empty;  // Running jobs of empty collections that never migrated.
@@ -99,9 +98,6 @@ using Reports = std::map<MemberId, const Report*>;
 const Progress& ProgressOf(const Reports& reports, const MemberId& member, catalog::JobId job);
 
 bool IsMajority(const View& view, const std::set<MemberId>& members);
-// Whether some of `holders` can lead, whichever minority of the `voters` is lost.
-bool OutlastsAnyMinority(const std::set<MemberId>& holders, const std::set<MemberId>& passive,
-                         size_t voters);
 bool IsUnique(const View& view, const catalog::Job& build);
 
 }  // namespace underway::coordinator

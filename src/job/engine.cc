@@ -321,7 +321,6 @@ class Engine::Parts {
     for (const replica::MemberStatus& member : status.members) {
       (member.voter ? view.voters : view.nonvoters).insert(member.id);
       if (!member.voter) continue;
-      if (member.placement.priority == 0) view.passive.insert(member.id);
       const bool verified =
           member.state == replica::State::kPrimary || member.state == replica::State::kSecondary;
       if (member.reachable && verified) view.reachable.insert(member.id);

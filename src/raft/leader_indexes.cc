@@ -27,22 +27,17 @@ Answer Leader::JudgeIndexes(Peer& asker) {
   if (!is_source && (node_.applied < question.position || !node_.store.lacks_unique_index)) {
     return Answer::kNone;
   }
-  // One with priority 0 cannot lead in the asker's place.
-  const auto counts = [&, &config = node_.config()](const MemberId& member) {
-    return config.PriorityOf(member) > 0 || config.PriorityOf(asker.id()) == 0;
-  };
-  size_t holders = self_votes_ && is_source && counts(node_.self());
+  size_t holders = self_votes_ && is_source;
   size_t unknown = 0;
   bool may_have_source = is_source;
   for (const Peer* voter : voters_) {
-    if (voter == &asker || !counts(voter->id())) continue;
-    if (voter->LacksIndexes() && !voter->copies()) continue;
+    if (voter == &asker || (voter->LacksIndexes() && !voter->copies())) continue;
     ++(voter->progress().equipped_at >= question.position ? holders : unknown);
     may_have_source |= voter->live();
   }
   const size_t voters = voters_.size() + self_votes_;
   const size_t enough = voters - MajorityOf(voters) + 1;  // For every majority to have one.
-  if (holders >= enough || (holders + unknown == 0 && !is_source)) return Answer::kServe;
+  if (holders >= enough || holders + unknown == 0) return Answer::kServe;
   // One that is away gets the benefit of the doubt. If it starts without an index, it asks too.
   if (holders + unknown >= enough || !may_have_source || !HasQuorumWithout(asker)) {
     const uint64_t waited = asker.progress().reports_of_lack * node_.limits().heartbeat_ticks;

@@ -21,6 +21,7 @@
 #include "replica/membership_goal.h"
 #include "replica/namesakes.h"
 #include "replica/peer/relay.h"
+#include "replica/questions.h"
 #include "replica/recovery.h"
 #include "replica/replica.h"
 #include "replica/restored_store.h"
@@ -100,6 +101,7 @@ class Driver {
   StatusTracker tracker_;
   Retention retention_;
   HistoryReader history_reader_{resources_, handshake_, tracker_};
+  Questions questions_{handshake_, transport_, tracker_};
   std::mutex on_note_mutex_;
   std::vector<std::function<void(const MemberId&, std::string_view)>> on_note_;
   HandoverNotice notice_;

@@ -36,6 +36,10 @@ void Replica::OnNote(std::function<void(const MemberId&, std::string_view)> hand
   driver_->on_note_.push_back(std::move(handler));
 }
 
+void Replica::OnQuestion(Answerer answerer) {
+  driver_->questions_.SetAnswerer(std::move(answerer));
+}
+
 const Options& Replica::options() const { return driver_->options_; }
 
 void Replica::Start() { driver_->Start(); }
@@ -131,6 +135,10 @@ Position Replica::PositionAt(uint64_t cluster_time) const {
   if (cluster_time <= base) return 0;
   return std::min(Position(cluster_time - base),
                   driver_->resources_.machine.stamps().PositionAt(cluster_time));
+}
+
+std::optional<std::string> Replica::Ask(std::string_view question) {
+  return driver_->questions_.Ask(question);
 }
 
 void Replica::SendToLeader(std::string note) {

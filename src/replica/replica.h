@@ -39,6 +39,9 @@ inline constexpr std::string_view kPeerMagic = "UWPR";
 
 inline constexpr size_t kMaxPayloadBytes = size_t{64} << 20;
 
+// Nothing if this member cannot say.
+using Answerer = std::function<std::optional<std::string>(std::string_view question)>;
+
 class Driver;
 
 class Replica {
@@ -49,6 +52,8 @@ class Replica {
 
   // Before Start. Every handler gets every note.
   void OnNote(std::function<void(const MemberId& from, std::string_view note)> handler);
+  // Before Start. It answers another member's Ask, may block, and must outlast Stop.
+  void OnQuestion(Answerer answerer);
 
   const Options& options() const;
 
@@ -119,6 +124,8 @@ class Replica {
 
   // Best effort. The leader's OnNote handler gets it, also if this member leads.
   void SendToLeader(std::string note);
+  // The answer of any other member that has one. It blocks, for seconds if a member hangs.
+  std::optional<std::string> Ask(std::string_view question);
 
   Status status() const;
   // While set, a follower tells drivers and the other members that it is recovering.

@@ -9,7 +9,6 @@
 #include "bson/builder.h"
 #include "bson/key.h"
 #include "collation/collator.h"
-#include "store/unique_keys.h"
 #include "write/piece_writer.h"
 
 namespace underway::write {
@@ -20,6 +19,8 @@ using effect::Kind;
 constexpr size_t kEntryDiscount = 16;
 
 namespace {
+
+Wait LacksIndex() { return {0, "this leader is still building a unique index"}; }
 
 // Borrows the edit.
 effect::Write WriteOf(const Edit& edit) {
@@ -145,7 +146,12 @@ bool Draft::FindsIdsBy(const collation::Collator* collator) const {
 std::optional<std::string> Draft::FindId(bson::Value id) {
   if (std::string as_spelt = bson::Key(id); Get(as_spelt)) return as_spelt;
   const Rule* rule = basis_.rules->IdRule();
-  return Holder({rule, collation::Key(id, rule->generator.collator())}, "", {});
+  return FindHolder({rule, collation::Key(id, rule->generator.collator())});
+}
+
+std::optional<std::string> Draft::FindHolder(const Claim& claim) {
+  const Claim* const asked = &claim;
+  return Holder(claim, "", {}, Borrow({&asked, 1}));
 }
 
 void Draft::Stage(std::span<Edit> edits) {
@@ -164,14 +170,18 @@ void Draft::Stage(std::span<Edit> edits) {
 // Judges the state after all the edits, so their order does not matter.
 void Draft::CheckUnique(std::span<const Edit> edits) {
   Incoming incoming;
+  absl::InlinedVector<const Claim*, 4> claims;
   for (const Edit& edit : edits) {
+    for (const Claim& claim : edit.claims) claims.push_back(&claim);
     incoming[edit.id_key] =
         edit.kind == Kind::kDelete ? std::nullopt : std::optional(edit.document.view());
   }
+  const IndexLenders::Answers lent = Borrow(claims);
   absl::flat_hash_set<std::pair<const Rule*, std::string_view>> claimed;
   for (const Edit& edit : edits) {
     for (const Claim& claim : edit.claims) {
-      if (claimed.emplace(claim.rule, claim.key).second && !Holder(claim, edit.id_key, incoming))
+      if (claimed.emplace(claim.rule, claim.key).second &&
+          !Holder(claim, edit.id_key, incoming, lent))
         continue;
       const catalog::IndexSpec& spec = claim.rule->index->spec;
       FailDuplicate(basis_.ns, spec.name, spec.key,
@@ -180,12 +190,17 @@ void Draft::CheckUnique(std::span<const Edit> edits) {
   }
 }
 
+IndexLenders::Answers Draft::Borrow(std::span<const Claim* const> claims) {
+  std::optional<IndexLenders::Answers> lent = sequencer_.lenders().Ask(*collection_, claims);
+  if (!lent) throw LacksIndex();
+  return std::move(*lent);
+}
+
 // Whoever has the key now either had it in the snapshot or was the last to claim it since. Each
 // such document is looked at afresh, so giving a key up needs no record.
 std::optional<std::string> Draft::Holder(const Claim& claim, std::string_view claimant,
-                                         const Incoming& incoming) {
-  const store::IndexView* index = collection_->CompleteIndex(claim.rule->index->id);
-  if (index == nullptr) throw Wait{0, "this leader is still building a unique index"};
+                                         const Incoming& incoming,
+                                         const IndexLenders::Answers& lent) {
   const auto holds = [&](std::string_view id_key) {
     if (id_key == claimant) return false;
     const auto changing = incoming.find(id_key);
@@ -198,16 +213,13 @@ std::optional<std::string> Draft::Holder(const Claim& claim, std::string_view cl
     return own->second;
   if (const Latest last = Lookup(std::move(slot)); last.batch && holds(last.value))
     return std::string(last.value);
-  if (!store::MayHoldKey(collection_->snapshot(), *index, claim.key)) return std::nullopt;
-  store::Record holder;
-  for (auto cursor = collection_->ScanIndex(*index, store::KeyRange::Within(claim.key));
-       cursor.Valid(); cursor.Next()) {
-    if (!collection_->Fetch(cursor.doc_key(), holder)) {
-      Fail(Code::kDataCorruptionDetected, "index {} names a missing document",
-           claim.rule->index->spec.name);
-    }
-    if (std::string key = bson::Key(holder.document().front().value); holds(key)) return key;
+  if (const store::IndexView* index = collection_->CompleteIndex(claim.rule->index->id)) {
+    return FirstHolder(*collection_, *index, claim.key, holds);
   }
+  const auto& [id_keys, has_more] = lent.at(&claim);
+  if (const auto found = std::ranges::find_if(id_keys, holds); found != id_keys.end())
+    return *found;
+  if (has_more) throw LacksIndex();
   return std::nullopt;
 }
 

@@ -49,9 +49,12 @@ class Draft {
   bool FindsIdsBy(const collation::Collator* collator) const;
   // If so, this gives the key of the stored _id that equals `id` under it.
   std::optional<std::string> FindId(bson::Value id);
+  // The key of the _id of the document that has this key of a unique index. Throws as Stage does.
+  std::optional<std::string> FindHolder(const Claim& claim);
 
   // Adds all the edits, which are to different documents, or throws kDuplicateKey and adds none.
-  // Throws Wait if this member lacks a unique index that they touch, or has no room for a long key.
+  // Throws Wait if no member in reach has a unique index that they touch, or there is no room for a
+  // long key. It asks for an index that this member lacks, as IndexLenders::Ask does.
   void Stage(std::span<Edit> edits);
   // See Superseded. Its order must be given, as must that of every other edit.
   void StageSuperseded(Edit edit);
@@ -93,7 +96,8 @@ class Draft {
   Latest Lookup(std::string slot);
   void CheckUnique(std::span<const Edit> edits);
   std::optional<std::string> Holder(const Claim& claim, std::string_view claimant,
-                                    const Incoming& incoming);
+                                    const Incoming& incoming, const IndexLenders::Answers& lent);
+  IndexLenders::Answers Borrow(std::span<const Claim* const> claims);
   Edit* FindEdit(std::string_view id_key);
   void Merge(Edit&& edit);
   bool LogsDetails() const { return basis_.set_version >= kSetVersion7; }

@@ -21,6 +21,7 @@
 #include "store/store.h"
 #include "write/caller.h"
 #include "write/feed.h"
+#include "write/key_holders.h"
 #include "write/long_keys.h"
 #include "write/options.h"
 #include "write/overlay.h"
@@ -107,6 +108,7 @@ class Sequencer {
   Sequenced Submit(std::span<Part> parts);
 
   LongKeys& long_keys() { return long_keys_; }
+  IndexLenders& lenders() { return lenders_; }
 
   // For a transaction. Null if there is no such collection.
   std::shared_ptr<const Rules> RulesFor(const catalog::Catalog& catalog, std::string_view ns);
@@ -152,6 +154,7 @@ class Sequencer {
   replica::Replica& replica_;
   const size_t overlay_bytes_;
   LongKeys long_keys_;
+  IndexLenders lenders_{store_, replica_};
 
   // A usual write takes this once, to submit.
   Spinning<std::mutex> mutex_;

@@ -54,20 +54,6 @@ void CheckSameTerms(const catalog::Collection& then, const catalog::Collection& 
       Transaction::kMaxWrittenBytes >> 20);
 }
 
-// The commit checks an index that this snapshot lacks.
-void CheckUnique(const store::CollectionView& collection, const Claim& claim, bson::View document) {
-  const store::IndexView* index = collection.CompleteIndex(claim.rule->index->id);
-  if (index == nullptr) return;
-  int holders = 0;
-  for (auto cursor = collection.ScanIndex(*index, store::KeyRange::Within(claim.key));
-       cursor.Valid(); cursor.Next()) {
-    if (++holders == 1) continue;
-    const catalog::IndexSpec& spec = claim.rule->index->spec;
-    FailDuplicate(collection.definition().ns, spec.name, spec.key,
-                  claim.rule->generator.KeyValues(document, claim.key));
-  }
-}
-
 void WriteTo(store::Branch& branch, catalog::CollectionId id, const auto& documents) {
   std::vector<store::Branch::Change> changes;
   for (const auto& [id_key, versions] : documents) {
@@ -263,14 +249,56 @@ void Transaction::MoveTo(std::shared_ptr<const store::Snapshot> snapshot) {
   branch_.reset();
 }
 
+// What no member can say now is left to the commit.
+IndexLenders::Answers Transaction::Borrow(catalog::CollectionId id, const Effects& effects) {
+  std::vector<const Claim*> lacking;
+  for (const auto& [id_key, claim] : effects.claims) {
+    if (branch().view()->FindCollection(id)->CompleteIndex(claim.rule->index->id) == nullptr) {
+      lacking.push_back(&claim);
+    }
+  }
+  if (lacking.empty()) return {};
+  const std::shared_ptr<const store::Snapshot> current = services_.store.Current();
+  const store::CollectionView* collection = current->FindCollection(id);
+  if (collection == nullptr || collection->layout().deferral) return {};
+  return services_.sequencer.lenders().Ask(*collection, lacking).value_or(IndexLenders::Answers());
+}
+
+// Whether another document of the branch has the key.
+bool Transaction::HasRival(const store::CollectionView& collection, const std::string& id_key,
+                           const Claim& claim, const IndexLenders::Answers& lent) {
+  if (const store::IndexView* index = collection.CompleteIndex(claim.rule->index->id)) {
+    int holders = 0;
+    for (auto cursor = collection.ScanIndex(*index, store::KeyRange::Within(claim.key));
+         cursor.Valid(); cursor.Next()) {
+      if (++holders > 1) return true;
+    }
+    return false;
+  }
+  store::Record record;
+  const auto holds = [&](const std::string& other) {
+    const Version document = other != id_key ? Fetch(&collection, other, record) : std::nullopt;
+    return document && claim.rule->Holds(*document, claim.key);
+  };
+  std::string& last = unindexed_claims_[ClaimSlot(claim.rule->index->id, claim.key)];
+  if (!last.empty() && holds(last)) return true;
+  last = id_key;
+  return lent.contains(&claim) && std::ranges::any_of(lent.at(&claim).id_keys, holds);
+}
+
 void Transaction::Keep(catalog::CollectionId id, Effects& effects) {
   if (effects.documents.empty()) return;
+  const IndexLenders::Answers lent = Borrow(id, effects);
   // Until the end, a throw leaves no branch, and so no part of the statement.
   store::Branch changed = std::move(branch());
   branch_.reset();
   WriteTo(changed, id, effects.documents);
   for (const auto& [id_key, claim] : effects.claims) {
-    CheckUnique(*changed.view()->FindCollection(id), claim, *effects.documents[id_key].after);
+    const store::CollectionView& collection = *changed.view()->FindCollection(id);
+    if (!HasRival(collection, id_key, claim, lent)) continue;
+    const catalog::IndexSpec& spec = claim.rule->index->spec;
+    FailDuplicate(collection.definition().ns, spec.name, spec.key,
+                  claim.rule->generator.KeyValues(*effects.documents[id_key].after, claim.key));
   }
   Documents& documents = writes_[id];
   Size size = size_;

@@ -106,6 +106,9 @@ class Transaction {
                  const Documents& documents) const;
   void MoveTo(std::shared_ptr<const store::Snapshot> snapshot);
   void Keep(catalog::CollectionId id, Effects& effects);
+  IndexLenders::Answers Borrow(catalog::CollectionId id, const Effects& effects);
+  bool HasRival(const store::CollectionView& collection, const std::string& id_key,
+                const Claim& claim, const IndexLenders::Answers& lent);
   bool KeepsDetails() const { return detail_bytes_ <= kMaxDetailBytes; }
   void KeepDetails(const catalog::Collection& collection, const Versions& earlier, Versions& later);
   Position WrittenSince(catalog::CollectionId id, std::string_view id_key) const;
@@ -121,6 +124,8 @@ class Transaction {
   std::map<catalog::CollectionId, std::shared_ptr<const store::CollectionView>> newer_;
   std::map<catalog::CollectionId, Documents> writes_;
   std::map<catalog::CollectionId, std::vector<Edit>> superseded_;
+  // From claim slot to _id key, in place of the entries of an index that the snapshot lacks.
+  std::map<std::string, std::string> unindexed_claims_;
   uint32_t last_order_ = 0;
   size_t detail_bytes_ = 0;
   Size size_;

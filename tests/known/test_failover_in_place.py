@@ -2,18 +2,8 @@
 
 from harness import wait_until
 from known_bugs import known_bug
-from migrations.test_migration_in_place import FREE_BYTES
-from migrations.test_service_during_a_turn import pause_a_turn
-from replica_tools import SHORT_RETENTION, FaultyDisk, outrun_retention, preload
-
-
-def tight_and_faulty(member):
-    preload(member, "small_disk")
-    small_disk = member.env["LD_PRELOAD"]
-    disk = FaultyDisk(member)
-    member.env["LD_PRELOAD"] += f":{small_disk}"
-    member.env |= {"DISK_DIR": str(member.dir / "none"), "DISK_BYTES": str(FREE_BYTES)}
-    return disk
+from migrations.test_service_during_a_turn import pause_a_turn, tight_and_faulty
+from replica_tools import SHORT_RETENTION, outrun_retention
 
 
 @known_bug("KB827", "a member that needs a copy gets none from one that migrates in place")

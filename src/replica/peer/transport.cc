@@ -109,6 +109,7 @@ void Transport::Adopt(int fd) {
       return;
     }
     if (channel.lane == Lane::kCopy) return listener_.copy_requested(std::move(channel));
+    if (channel.lane == Lane::kQuestions) return questions_asked_(std::move(channel));
     Arrive({std::move(channel), false});
   };
   threads_.Spawn("accept", accept, kMaxAcceptingThreads);

@@ -10,12 +10,20 @@ from migrations.test_migration_in_place import FREE_BYTES, serves
 from own_disk import own_disk
 from pymongo import ReplaceOne
 from refusals import refused
-from replica_tools import SHORT_RETENTION, outrun_retention, preload, reconfigure
+from replica_tools import SHORT_RETENTION, FaultyDisk, outrun_retention, preload, reconfigure
 
 
 def make_tight(member):
     preload(member, "small_disk")
     member.env |= {"DISK_DIR": str(member.dir / "none"), "DISK_BYTES": str(FREE_BYTES)}
+
+
+def tight_and_faulty(member):
+    make_tight(member)
+    small_disk = member.env["LD_PRELOAD"]
+    disk = FaultyDisk(member)
+    member.env["LD_PRELOAD"] += f":{small_disk}"
+    return disk
 
 
 def tight_set(make_set, **options):
@@ -58,13 +66,17 @@ def test_no_turn_begins_that_would_leave_the_leader_without_a_successor(make_set
 
 
 def test_the_leader_keeps_a_successor_during_a_turn(make_set):
-    members = tight_set(make_set)
-    invoices, _, leader, whole = pause_a_turn(members)
+    members = make_set(3, start=False)
+    disks = {member: tight_and_faulty(member) for member in members.members}
+    _, aside, leader, whole = pause_a_turn(members.start())
     with refused(naming="two others must be able to lead"):
         reconfigure(members, members.members, {whole: {"priority": 0}})
+    disks[aside].fail("hang", "store/generation-1/files")  # The turn lasts, as a large one would.
     leader.kill()
-    invoices.write_batch()
+    invoices = members.new_client(timeoutMS=1000).shop.invoices
+    wait_until(lambda: invoices.insert_one({}), "a write", timeout=8)
     assert members.leader() is whole
+    disks[aside].heal()
 
 
 def test_other_builds_commit_with_the_vote_of_the_member_that_is_aside(make_set):

@@ -44,7 +44,6 @@ class CoordinatorTest : public testing::Test {
             .halted = halted_ ? std::set{job_} : std::set<catalog::JobId>(),
             .leading = member == "a",
             .voters = {"a", "b", "c", "d", "e"},
-            .passive = passive_,
             .nonvoters = nonvoters_,
             .reachable = reachable_};
   }
@@ -97,7 +96,7 @@ class CoordinatorTest : public testing::Test {
   catalog::JobId job_ = 0;
   std::map<MemberId, Progress> progress_;
   Members reachable_{"a", "b", "c", "d", "e"};
-  Members passive_, nonvoters_;
+  Members nonvoters_;
   Coordinator coordinator_;
   int64_t now_ms_ = 0;
   bool halted_ = true;  // An unfinished copy does not advance.
@@ -370,17 +369,7 @@ TEST_F(CoordinatorTest, CopiesThatAreBegunComeFirstEvenTheLeaders) {
   EXPECT_EQ(job().copiers, (Members{"a", "e"}));
 }
 
-TEST_F(CoordinatorTest, AUniqueIndexAwaitsEnoughHoldersThatMayLeadWhileOneIsBuilding) {
-  passive_ = {"b", "c"};
-  Build(/*unique=*/true);
-  Complete({"a", "b", "c", "d"});
-  EXPECT_FALSE(job().enforced);
-  reachable_.erase("e");
-  Settle();
-  EXPECT_TRUE(job().enforced);
-}
-
-TEST_F(CoordinatorTest, AHolderThatIsAsideIsNoSuccessor) {
+TEST_F(CoordinatorTest, AHolderThatIsAsideMakesAMajorityBesideASlowMember) {
   reachable_ = {"a", "b", "d"};
   Build(/*unique=*/true);
   progress_["c"].complete = true;
@@ -388,9 +377,6 @@ TEST_F(CoordinatorTest, AHolderThatIsAsideIsNoSuccessor) {
   aside.aside = true;
   coordinator_.OnReport(aside, now_ms_);
   Complete({"a", "b"});
-  EXPECT_FALSE(job().enforced);
-  reachable_.erase("d");
-  Settle();
   EXPECT_TRUE(job().enforced);
 }
 
