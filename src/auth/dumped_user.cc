@@ -8,7 +8,27 @@
 
 namespace underway::auth {
 
+namespace {
+
 using bson::Field;
+
+constexpr size_t kIdBytes = 16;
+
+std::string AsVersion4(std::string id) {
+  id[6] = static_cast<char>((id[6] & 0x0f) | 0x40);
+  id[8] = static_cast<char>((id[8] & 0x3f) | 0x80);
+  return id;
+}
+
+}  // namespace
+
+std::string RandomUserId() { return AsVersion4(RandomBytes(kIdBytes)); }
+
+bool MayBeOfMongoDb(bson::View dumped) {
+  if (IsTruthy(dumped[kOwnRolesField])) return false;
+  const std::string id(bson::Optional(dumped, "userId", bson::ToBinary).value_or(""));
+  return id.size() != kIdBytes || id == AsVersion4(id);
+}
 
 bool IsInMongoDb(const Role& role) {
   return role.name != "admin" && role.name != "archive" && role.name != "readWriteDocuments";
@@ -34,7 +54,9 @@ bson::Document Dump(const User& user) {
   for (const Role& role : user.roles) {
     out.PushOpen().Add("role", role.name).Add("db", role.database).Close();
   }
-  return out.Close().Finish();
+  out.Close();
+  if (!std::ranges::all_of(user.roles, IsInMongoDb)) out.Add(kOwnRolesField, true);
+  return out.Finish();
 }
 
 User FromDump(bson::View dumped) {

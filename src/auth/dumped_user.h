@@ -12,6 +12,15 @@ inline constexpr size_t kMaxUsers = 1'000;  // That a set takes.
 bool IsInMongoDb(const Role& role);
 void RefuseCustomRoles(const User& of_mongodb);
 
+// In a dumped user, it says that the roles which MongoDB lacks are Underway's, and not custom ones.
+inline constexpr std::string_view kOwnRolesField = "underwayRoles";
+
+// As MongoDB makes them: a UUID of version 4.
+std::string RandomUserId();
+// Whether it may be a user of MongoDB. Releases before 0.6.1 mark no dump, but all bits of their
+// ids are random, so only one in 64 of their users looks like MongoDB's.
+bool MayBeOfMongoDb(bson::View dumped);
+
 bson::Document Dump(const User& user);
 // All but its uuid. Throws if it has anything that a User cannot hold, such as an unknown role.
 User FromDump(bson::View dumped);

@@ -12,8 +12,10 @@ inline constexpr int kSetVersion5 = 5;
 inline constexpr int kSetVersion6 = 6;
 // Release 0.6.0.
 inline constexpr int kSetVersion7 = 7;
+// Release 0.6.1.
+inline constexpr int kSetVersion8 = 8;
 
 // The newest that this binary reads.
-inline constexpr int kNewestSetVersion = kSetVersion7;
+inline constexpr int kNewestSetVersion = kSetVersion8;
 
 }  // namespace underway

@@ -63,8 +63,8 @@ void CheckOnlyText(const Collection* collection, std::span<const IndexSpec> spec
   }
 }
 
-void CheckNewName(std::string_view ns) {
-  if (ns.starts_with("config.") || ns.starts_with("local.")) {
+void CheckName(const Catalog& catalog, const std::string& ns) {
+  if (IsReserved(ns) && catalog.Find(ns) == nullptr && !catalog.kept_names.contains(ns)) {
     Fail(Code::kInvalidNamespace,
          "cannot create {}: the databases config and local are reserved, and dumps leave them out",
          ns);
@@ -91,17 +91,17 @@ void Admit(const Catalog& catalog, const Change& change) {
       [&]<class Kind>(const Kind& kind) {
         if constexpr (std::is_same_v<Kind, CreateCollection> || std::is_same_v<Kind, StartBuild> ||
                       std::is_same_v<Kind, ReplaceIndex>) {
-          if (catalog.Find(kind.ns) == nullptr) CheckNewName(kind.ns);
+          CheckName(catalog, kind.ns);
         }
         if constexpr (std::is_same_v<Kind, StartBuild>) {
           CheckOnlyText(catalog.Find(kind.ns), kind.specs, /*replaces=*/false);
         }
-        if constexpr (std::is_same_v<Kind, RenameCollection>) CheckNewName(kind.to);
+        if constexpr (std::is_same_v<Kind, RenameCollection>) CheckName(catalog, kind.to);
         if constexpr (std::is_same_v<Kind, ReplaceIndex>) {
           CheckOnlyText(catalog.Find(kind.ns), {&kind.spec, 1}, /*replaces=*/true);
         }
         if constexpr (std::is_same_v<Kind, SetView>) {
-          CheckNewName(kind.ns);
+          CheckName(catalog, kind.ns);
           CheckRoomForDefinition(catalog, kind.ns, kind.definition);
         }
         if constexpr (requires { kind.validation; }) {

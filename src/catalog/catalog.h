@@ -143,6 +143,9 @@ struct Catalog {
   PersistentMap<std::string, WriteBlock> write_blocks;  // By name.
   std::map<MemberId, uint64_t> verifications;           // How often each member has been verified.
   std::set<MemberId> aside;  // Who may stop serving, to migrate in place.
+  // Reserved names that an earlier release gave out, and whose collections were dropped. They may
+  // be used again, since mongorestore drops a collection before it restores it.
+  std::set<std::string> kept_names;
   uint64_t next_id = 1;
   // These four follow from the collections.
   Collections retiring;         // Those with retired indexes.

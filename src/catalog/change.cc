@@ -155,8 +155,10 @@ class Editor {
       Fail(Code::kIllegalOperation, "Can't rename a collection to itself");
     if (change.drop_target && catalog_.Find(change.to)) (*this)(DropCollection{change.to});
     CheckUnused(change.to);
+    const std::string database = change.to.substr(0, change.to.find('.') + 1);
     for (const auto& [id, job] : PersistentMap(catalog_.jobs)) {
-      if (job.collection == collection.id) GetJob(id).ns = change.to;
+      const bool stays = change.leaves_errors && job.error && !job.ns.starts_with(database);
+      if (job.collection == collection.id && !stays) GetJob(id).ns = change.to;
     }
     catalog_.Erase(std::exchange(collection.ns, change.to));
     Put(std::move(collection));
@@ -186,6 +188,10 @@ class Editor {
   }
 
   void operator()(const DropCollection& change) {
+    if (change.keeps_name && IsReserved(change.ns) &&
+        (catalog_.Find(change.ns) || catalog_.views.Find(change.ns))) {
+      catalog_.kept_names.insert(change.ns);
+    }
     if (catalog_.views.Find(change.ns)) {
       catalog_.views.Erase(change.ns);
       result.changed = true;
@@ -204,11 +210,13 @@ class Editor {
 
   void operator()(const DropDatabase& change) {
     const std::string prefix = change.name + ".";
-    for (const std::string& view : catalog_.ViewNames(prefix)) (*this)(DropCollection{view});
+    for (const std::string& view : catalog_.ViewNames(prefix)) {
+      (*this)(DropCollection{view, change.keeps_names});
+    }
     for (;;) {
       const auto next = catalog_.collections.lower_bound(prefix);
       if (next == catalog_.collections.end() || !next->first.starts_with(prefix)) return;
-      (*this)(DropCollection{next->first});
+      (*this)(DropCollection{next->first, change.keeps_names});
     }
   }
 
@@ -453,6 +461,10 @@ class Editor {
     result.changed = true;
   }
 
+  void operator()(const SetUsers& change) {
+    for (const SetUser& each : change.changes) (*this)(each);
+  }
+
  private:
   const Collection& Get(const std::string& ns) const {
     catalog_.RefuseView(ns);
@@ -583,6 +595,12 @@ void ForgetOldJobs(Catalog& catalog) {
 
 bool SameDefinitionAndExpiry(const IndexSpec& a, const IndexSpec& b) {
   return SameDefinition(a, b) && a.expire_after_seconds == b.expire_after_seconds;
+}
+
+std::span<const SetUser> UserChangesIn(const Change& change) {
+  if (const auto* one = std::get_if<SetUser>(&change)) return {one, 1};
+  if (const auto* many = std::get_if<SetUsers>(&change)) return many->changes;
+  return {};
 }
 
 Applied Apply(Catalog& catalog, const Change& change, int64_t wall_ms) {

@@ -4,6 +4,7 @@
 // log, so one decided by a deposed leader, or from stale votes, cannot do harm.
 #pragma once
 
+#include <span>
 #include <variant>
 
 #include "catalog/catalog.h"
@@ -18,12 +19,14 @@ struct CreateCollection {
   std::optional<bson::Document> validation;
   const collation::Collator* collator = nullptr;
 };
-// Or a view.
+// Or a view. See Catalog::kept_names, of which releases before 0.6.1 know nothing.
 struct DropCollection {
   std::string ns;
+  bool keeps_name = false;
 };
 struct DropDatabase {
   std::string name;
+  bool keeps_names = false;
 };
 // The start marker. Creates the collection if need be. Indexes that exist are skipped, and those
 // being built are joined.
@@ -129,7 +132,7 @@ struct SetExpiry {
   std::optional<bool> hidden;  // Also hides or shows it. Needs set version 6.
 };
 
-// The rest need set version 7.
+// These four need set version 7.
 
 struct SetOptions {
   std::string ns;
@@ -147,6 +150,9 @@ struct RenameCollection {
   std::string ns;
   std::string to;
   bool drop_target = false;
+  // An aborted job's error quotes values, so its record stays in its database. Release 0.6.0
+  // neither sets nor reads this.
+  bool leaves_errors = false;
 };
 // Sets the block of this name, or without one lifts it. Refused if its epoch would fall.
 struct SetWriteBlock {
@@ -154,12 +160,20 @@ struct SetWriteBlock {
   std::optional<WriteBlock> block;
 };
 
+// Makes all of the changes, or none. It needs set version 8.
+struct SetUsers {
+  std::vector<SetUser> changes;
+};
+
 // The order is stored in logs: add only at the end.
-using Change =
-    std::variant<CreateCollection, DropCollection, DropDatabase, StartBuild, DropIndexes, HideIndex,
-                 StartMigration, Vote, LapseVotes, AssignSlots, Enforce, CommitJob, AbortJob,
-                 ControlJob, SetDefaultFormat, SetUser, ReplaceIndex, ForgetRetired, SetUniqueness,
-                 SetExpiry, SetOptions, SetView, RenameCollection, SetWriteBlock, SetAside>;
+using Change = std::variant<CreateCollection, DropCollection, DropDatabase, StartBuild, DropIndexes,
+                            HideIndex, StartMigration, Vote, LapseVotes, AssignSlots, Enforce,
+                            CommitJob, AbortJob, ControlJob, SetDefaultFormat, SetUser,
+                            ReplaceIndex, ForgetRetired, SetUniqueness, SetExpiry, SetOptions,
+                            SetView, RenameCollection, SetWriteBlock, SetAside, SetUsers>;
+
+// What `change` does to users. The result borrows it.
+std::span<const SetUser> UserChangesIn(const Change& change);
 
 // Whether the two would hold the same entries, refuse the same writes and expire the same
 // documents.
@@ -179,6 +193,9 @@ Applied Apply(Catalog& catalog, const Change& change, int64_t wall_ms);
 // BSON. Decoding throws kUnsupportedFormat for a kind of change from a newer release.
 bson::Document EncodeChange(const Change& change);
 Change DecodeChange(bson::View bytes);
+
+// Whether `ns` is in a database that dumps leave out.
+bool IsReserved(std::string_view ns);
 
 // Throw kInvalidNamespace and kInvalidOptions.
 void CheckNamespace(std::string_view ns);

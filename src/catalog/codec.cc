@@ -79,6 +79,7 @@ void Fields(Catalog& catalog, auto&& field) {
   field("defaultFormat", catalog.default_format);
   field("verifications", catalog.verifications);
   field("aside", catalog.aside);
+  field("keptNames", catalog.kept_names);
   field("nextId", catalog.next_id);
 }
 
@@ -100,6 +101,7 @@ void Fields(RenameCollection& change, auto&& field) {
   field("ns", change.ns);
   field("to", change.to);
   field("dropTarget", change.drop_target);
+  field("leavesErrors", change.leaves_errors);
 }
 
 void Fields(SetWriteBlock& change, auto&& field) {
@@ -113,9 +115,15 @@ void Fields(SetOptions& change, auto&& field) {
   field("validation", change.validation);
 }
 
-void Fields(DropCollection& change, auto&& field) { field("ns", change.ns); }
+void Fields(DropCollection& change, auto&& field) {
+  field("ns", change.ns);
+  field("keepsName", change.keeps_name);
+}
 
-void Fields(DropDatabase& change, auto&& field) { field("name", change.name); }
+void Fields(DropDatabase& change, auto&& field) {
+  field("name", change.name);
+  field("keepsNames", change.keeps_names);
+}
 
 void Fields(StartBuild& change, auto&& field) {
   field("ns", change.ns);
@@ -186,6 +194,8 @@ void Fields(SetUser& change, auto&& field) {
   field("record", change.record);
   field("onlyIfFirst", change.only_if_first);
 }
+
+void Fields(SetUsers& change, auto&& field) { field("changes", change.changes); }
 
 void Fields(ReplaceIndex& change, auto&& field) {
   field("ns", change.ns);

@@ -11,6 +11,10 @@ using namespace std::string_view_literals;
 
 }  // namespace
 
+bool IsReserved(std::string_view ns) {
+  return ns.starts_with("config.") || ns.starts_with("local.");
+}
+
 void CheckNamespace(std::string_view ns) {
   const size_t dot = ns.find('.');
   const std::string_view database = ns.substr(0, dot);

@@ -82,7 +82,7 @@ std::string WritableNamespace(const Call& call, const bson::Element& field) {
 void Rename(Call& call) {
   catalog::RenameCollection change{WritableNamespace(call, call.request().body.front()),
                                    WritableNamespace(call, call.arguments()["to"]),
-                                   call.arguments().Flag("dropTarget")};
+                                   call.arguments().Flag("dropTarget"), /*leaves_errors=*/true};
   RequireSetVersion7(call, "renameCollection");
   ChangeCatalog(call, std::move(change));
 }
@@ -95,12 +95,13 @@ void Drop(Call& call) {
   } else if (IsOnView(call, ns)) {
     call.reply().Add("ns", ns);
   }
-  ChangeCatalog(call, catalog::DropCollection{ns});
+  ChangeCatalog(call, catalog::DropCollection{ns, /*keeps_name=*/true});
 }
 
 void DropDatabase(Call& call) {
   call.reply().Add("dropped", call.request().database);
-  ChangeCatalog(call, catalog::DropDatabase{std::string(call.request().database)});
+  ChangeCatalog(call,
+                catalog::DropDatabase{std::string(call.request().database), /*keeps_names=*/true});
 }
 
 bson::Document DescribeCollection(const store::CollectionView& collection, uint64_t set_hash) {
@@ -130,6 +131,8 @@ void ListCollections(Call& call) {
   const auto filter = filter::Filter::Parse(call.arguments().Document("filter"));
   const uint64_t set_hash = Checksum(call.service().topology().Current()->status.set_id);
   if (!call.arguments().Flag("nameOnly")) call.client().dumps = true;
+  call.service().users().staged().NoteListing(call.member().replica().WritableTerm(),
+                                              call.client().connection().peer().number);
   std::vector<bson::Document> found;
   // That is how applications ask whether one collection exists.
   const bson::Value name = filter.spec()["name"];

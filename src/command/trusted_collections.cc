@@ -60,7 +60,7 @@ void NoteStaged(Call& call) {
     std::string id = auth::User::Id(user["db"].AsString(), user["user"].AsString());
     if (id.size() <= kMaxIdBytes && ids.size() < auth::kMaxUsers) ids.push_back(std::move(id));
   }
-  if (!ids.empty()) call.service().users().staged().Add(std::move(ids));
+  call.service().users().staged().Add(std::move(ids));
 }
 
 }  // namespace

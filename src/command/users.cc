@@ -96,7 +96,7 @@ bson::Document RecordOf(const Call& call, const User& user) {
   return user.Encode();
 }
 
-void SetUser(Call& call, catalog::SetUser change) {
+void ChangeUsers(Call& call, catalog::Change change) {
   ChangeCatalog(call, std::move(change), [](Call& call, const catalog::Applied& /*applied*/) {
     call.set_may_have_effect(true);
     AwaitFollowers(call, Clock::now() + kFollowersPatience);
@@ -117,7 +117,7 @@ catalog::SetUser Replacement(Call& call, const User& before, const std::optional
 }
 
 void Replace(Call& call, const User& before, const std::optional<User>& after) {
-  SetUser(call, Replacement(call, before, after));
+  ChangeUsers(call, Replacement(call, before, after));
 }
 
 void CheckUserName(std::string_view name) {
@@ -143,7 +143,7 @@ void RequireKeyHolder(Call& call) {
 void CreateUser(Call& call) {
   User user{.database = std::string(call.request().database),
             .name = std::string(ToString(call.request().body.front())),
-            .uuid = RandomBytes(kUuidBytes),
+            .uuid = auth::RandomUserId(),
             .roles = ParseRoles(call)};
   const size_t users = call.snapshot()->catalog().users.size();
   const bool first = call.service().options().require_login && users == 0;
@@ -155,7 +155,8 @@ void CreateUser(Call& call) {
   CheckUserCount(users + 1);
   user.credential = ParsePassword(call.arguments());
   const std::string id = User::Id(user.database, user.name);
-  SetUser(call, {.id = id, .record = RecordOf(call, user), .only_if_first = first});
+  ChangeUsers(call,
+              catalog::SetUser{.id = id, .record = RecordOf(call, user), .only_if_first = first});
 }
 
 void UpdateUser(Call& call) {
@@ -186,8 +187,21 @@ void RevokeRoles(Call& call) {
 
 void DropUser(Call& call) { Replace(call, NamedUser(call), std::nullopt); }
 
-User CheckedFromDump(bson::View dumped) try {
+// A dump of one database lists only that database's custom roles, and does not say who made it.
+void RefuseUnlistedRoles(bson::View dumped, const User& user, std::string_view database) {
+  if (database.empty() || !auth::MayBeOfMongoDb(dumped)) return;
+  for (const Role& role : user.roles) {
+    if (role.database == database || auth::IsInMongoDb(role)) continue;
+    Fail(Code::kRoleNotFound,
+         "{}@{} may be a custom role of MongoDB, and Underway's role of that name is another",
+         role.name, role.database);
+  }
+}
+
+// `database` is empty for a dump of all.
+User CheckedFromDump(bson::View dumped, std::string_view database) try {
   User user = auth::FromDump(dumped);
+  RefuseUnlistedRoles(dumped, user, database);
   CheckDatabaseName(user.database);
   CheckUserName(user.name);
   for (Role& role : std::exchange(user.roles, {})) {
@@ -225,7 +239,7 @@ DumpedUsers ReadDumped(const store::CollectionView* users, const store::Collecti
   });
   DumpedUsers dumped;
   const auto add = [&](bson::View document) {
-    const User user = CheckedFromDump(document);
+    const User user = CheckedFromDump(document, database);
     dumped.by_id[User::Id(user.database, user.name)] = user;
     CheckUserCount(dumped.by_id.size());
   };
@@ -236,12 +250,36 @@ DumpedUsers ReadDumped(const store::CollectionView* users, const store::Collecti
   return {.error = error};
 }
 
-void SetUsers(Call& call, const std::shared_ptr<std::vector<catalog::SetUser>>& changes,
-              size_t next = 0) {
-  if (next + 1 == changes->size()) return SetUser(call, changes->back());
+void SetEachUser(Call& call, const std::shared_ptr<std::vector<catalog::SetUser>>& changes,
+                 size_t next = 0) {
+  if (next + 1 == changes->size()) return ChangeUsers(call, changes->back());
   ChangeCatalog(call, (*changes)[next], [=](Call& call, const catalog::Applied& /*applied*/) {
-    SetUsers(call, changes, next + 1);
+    SetEachUser(call, changes, next + 1);
   });
+}
+
+// Before set version 8 each change is an entry of its own. Then drops come after the users that
+// replace them, and the caller's change comes last, since the others are checked against its roles.
+void SetUsers(Call& call, std::vector<catalog::SetUser> changes, const std::string& caller) {
+  if (call.member().replica().AllMembersRead(kSetVersion8)) {
+    return ChangeUsers(call, catalog::SetUsers{std::move(changes)});
+  }
+  std::ranges::stable_sort(changes, {}, [&](const catalog::SetUser& change) {
+    return std::pair(change.id == caller, !change.record);
+  });
+  SetEachUser(call, std::make_shared<std::vector<catalog::SetUser>>(std::move(changes)));
+}
+
+// That none are staged does not show that the dump has none.
+void RequireEmptyDump(Call& call) {
+  if (call.service().users().staged().NoneSinceListing(call.member().replica().WritableTerm(),
+                                                       call.client().connection().peer().number)) {
+    return;
+  }
+  Fail(Code::kConflictingOperationInProgress,
+       "no user was dropped: none is staged, but another restore may have dropped this one's. "
+       "Repeat "
+       "it, and restore users one dump at a time");
 }
 
 void CheckNoneLost(Call& call, const DumpedUsers& dumped, std::string_view database) {
@@ -255,16 +293,17 @@ void CheckNoneLost(Call& call, const DumpedUsers& dumped, std::string_view datab
 }
 
 // All are checked before any is changed. With `drop` they replace those that exist, though the
-// caller is never dropped, and nobody is if there are none: their collection may have been lost.
-//
-// Each change is an entry of its own. Drops come after the users that replace them, and the
-// caller's change comes last, since it may take away a role that the others are checked against.
+// caller is never dropped.
 void MergeUsers(Call& call, DumpedUsers dumped) {
   const std::string_view database = ToString(call.arguments()["db"]);
   if (call.arguments().Has("tempUsersCollection")) CheckNoneLost(call, dumped, database);
   if (dumped.error) throw Error(*dumped.error);
-  const bool drop = call.arguments().Flag("drop") && !dumped.by_id.empty();
-  const auto changes = std::make_shared<std::vector<catalog::SetUser>>();
+  const bool has_none = dumped.by_id.empty();
+  const bool only_roles =
+      has_none &&
+      call.arguments().Optional("tempUsersCollection", bson::ToString).value_or("").empty();
+  const bool drop = call.arguments().Flag("drop") && !only_roles;
+  std::vector<catalog::SetUser> changes;
   std::string caller;
   size_t kept = 0;
   for (const auto& [id, record] : call.snapshot()->catalog().users) {
@@ -278,18 +317,17 @@ void MergeUsers(Call& call, DumpedUsers dumped) {
     const bool replaced =
         after ? drop || call.arguments().Has("users")
               : drop && (database.empty() || before.database == database) && id != caller;
-    if (replaced) changes->push_back(Replacement(call, before, after));
+    if (replaced) changes.push_back(Replacement(call, before, after));
     if (!replaced || after) ++kept;
   }
   CheckUserCount(kept + dumped.by_id.size());
   for (auto& [id, user] : dumped.by_id) {
-    user.uuid = RandomBytes(kUuidBytes);
-    changes->push_back({.id = id, .record = RecordOf(call, user)});
+    user.uuid = auth::RandomUserId();
+    changes.push_back({.id = id, .record = RecordOf(call, user)});
   }
-  std::ranges::stable_sort(*changes, {}, [&](const catalog::SetUser& change) {
-    return std::pair(change.id == caller, !change.record);
-  });
-  if (!changes->empty()) SetUsers(call, changes);
+  if (changes.empty()) return;
+  if (has_none) RequireEmptyDump(call);
+  SetUsers(call, std::move(changes), caller);
 }
 
 // mongorestore puts a dump's users and roles into two collections, and then sends this. A mirror

@@ -1,11 +1,12 @@
 // The users that restores have staged through this member, and not yet merged. Every mongorestore
 // drops the same collection before and after its work, and also sends the merge if its dump has no
-// users. Only this list tells such a dump from one whose users another restore has dropped.
+// users. Only these notes tell such a dump from one whose users another restore has dropped.
 #pragma once
 
 #include <algorithm>
 #include <deque>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -19,8 +20,23 @@ class StagedUsers {
   // Of one insert, each as "database.name".
   void Add(std::vector<std::string> ids) {
     const std::lock_guard lock(mutex_);
+    listers_.clear();
+    if (ids.empty()) return;
     if (inserts_.size() == kMaxInserts) inserts_.pop_front();
     inserts_.push_back({std::move(ids), Clock::now() + kLife});
+  }
+
+  // A restore lists collections before it stages anything.
+  void NoteListing(Term term, uint64_t connection) {
+    const std::lock_guard lock(mutex_);
+    listers_.emplace(term, connection);
+    if (listers_.size() > kMaxListers) listers_.erase(listers_.begin());
+  }
+
+  // Whether this member has led since the connection's listing, and nobody has staged a user.
+  bool NoneSinceListing(Term term, uint64_t connection) {
+    const std::lock_guard lock(mutex_);
+    return term != 0 && listers_.contains({term, connection});
   }
 
   // Those of one database, or all if it is empty.
@@ -46,6 +62,7 @@ class StagedUsers {
 
  private:
   static constexpr size_t kMaxInserts = 64;
+  static constexpr size_t kMaxListers = 4096;
   static constexpr std::chrono::minutes kLife{10};  // Its restore may have died.
 
   struct Insert {
@@ -55,6 +72,7 @@ class StagedUsers {
 
   std::mutex mutex_;
   std::deque<Insert> inserts_;
+  std::set<std::pair<Term, uint64_t>> listers_;
 };
 
 }  // namespace underway::member

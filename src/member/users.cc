@@ -9,12 +9,13 @@ namespace {
 
 constexpr size_t kReadBytes = 4 << 20;
 
-std::optional<catalog::SetUser> UserChangeIn(const raft::Entry& logged) {
-  if (logged.kind != raft::EntryKind::kData) return std::nullopt;
+std::vector<catalog::SetUser> UserChangesIn(const raft::Entry& logged) {
+  if (logged.kind != raft::EntryKind::kData) return {};
   const effect::Entry entry = effect::Decode(logged.payload.bytes());
   const auto* change = std::get_if<catalog::Change>(&entry.body);
-  const auto* user = change != nullptr ? std::get_if<catalog::SetUser>(change) : nullptr;
-  return user != nullptr ? std::optional(*user) : std::nullopt;
+  if (change == nullptr) return {};
+  const std::span<const catalog::SetUser> users = catalog::UserChangesIn(*change);
+  return {users.begin(), users.end()};
 }
 
 }  // namespace
@@ -35,7 +36,7 @@ void Users::ReadLog() {
     if (entries.empty()) break;
     for (const raft::Entry& entry : entries) {
       read_to = {entry.term, entry.position};
-      if (auto change = UserChangeIn(entry)) logged.push_back({read_to, std::move(*change)});
+      for (auto& change : UserChangesIn(entry)) logged.push_back({read_to, std::move(change)});
     }
   }
   read_to_ = read_to;

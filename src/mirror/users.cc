@@ -51,7 +51,7 @@ auth::User Parse(bson::View listed, const Set& set) {
 bson::Document Portable(const auth::User& user) {
   bson::Builder out;
   for (const bson::Element& field : auth::Dump(user)) {
-    if (field.name != "userId") out.Add(field);
+    if (field.name != "userId" && field.name != auth::kOwnRolesField) out.Add(field);
   }
   return out.Finish();
 }
@@ -122,7 +122,8 @@ void PutInMongoDb(Link& target, const std::vector<bson::Document>& users) {
   for (const bson::Document& user : users) {
     bson::Builder update(std::move(updates));
     update.Open("q").Add("_id", user["_id"]).Close().Open("u").Add("$set", user);
-    update.Open("$setOnInsert").Add("userId", bson::Binary{RandomBytes(16), client::kUuidSubtype});
+    update.Open("$setOnInsert")
+        .Add("userId", bson::Binary{auth::RandomUserId(), client::kUuidSubtype});
     updates = update.Close().Close().Add("upsert", true).FinishBytes();
   }
   client::ThrowIfFailed(

@@ -15,8 +15,9 @@ std::vector<std::string> Redefined(const catalog::Catalog& before, const catalog
   catalog::Catalog::Collections::Diff(before.collections, after.collections,
                                       [&](const std::string& ns, const auto* /*old*/,
                                           const auto* /*now*/) { names.push_back(ns); });
-  if (const auto* user = change ? std::get_if<catalog::SetUser>(&*change) : nullptr) {
-    names.push_back(Caller::NameOf(user->id));
+  if (!change) return names;
+  for (const catalog::SetUser& user : catalog::UserChangesIn(*change)) {
+    names.push_back(Caller::NameOf(user.id));
   }
   return names;
 }

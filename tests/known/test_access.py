@@ -7,7 +7,6 @@ import pytest
 from harness import underway, wait_until
 from known_bugs import known_bug, outcome
 from locked_set import key_flags, make_locked_set
-from pymongo.errors import DuplicateKeyError
 
 
 @pytest.fixture(scope="module")
@@ -19,18 +18,6 @@ def add_reader(db, name):
     """Returns the options with which a client logs in as that user."""
     db.command("createUser", name, pwd="secret", roles=["read"])
     return {"username": name, "password": "secret", "authSource": db.name}
-
-
-@known_bug("KB1361", "a rename shows the new database's readers values that were deleted")
-def test_a_rename_reveals_no_deleted_value(shared_set, db):
-    reader = shared_set.new_client(**add_reader(db, "reader"))
-    people = db.client.vault.people
-    people.insert_many({"iban": "private"} for _ in range(2))
-    with pytest.raises(DuplicateKeyError):
-        people.create_index("iban", unique=True)
-    people.update_many({}, {"$unset": {"iban": 1}})
-    db.client.admin.command("renameCollection", people.full_name, to=db.people.full_name)
-    assert "private" not in str(reader.admin.command("listJobs", all=True)["jobs"])
 
 
 @known_bug("KB1201", "a member without a leader admits dropped users")

@@ -19,15 +19,6 @@ def test_a_user_with_an_unknown_role_does_not_end_a_restore(make_set):
     assert restore_users(source, target)["ok"]
 
 
-@known_bug("KB1354", "a dump of one database does not say that it came from MongoDB")
-def test_a_dumped_custom_role_named_admin_is_refused_without_sha_1(make_set):
-    source, target = make_set(1, kind=MongoSet), make_set(1)
-    source.client.admin.command("createRole", "admin", privileges=[], roles=[])
-    user = {"pwd": "x", "roles": [{"role": "admin", "db": "admin"}]}
-    source.client.shop.command("createUser", "app", mechanisms=["SCRAM-SHA-256"], **user)
-    assert not restore_users(source, target)["ok"]
-
-
 @known_bug("KB1275", "a stored result does not name its collection")
 def test_a_result_of_another_database_with_an_equal_id_stays_behind(make_set, make_mirror):
     old, new = make_set(1, name="old"), make_set(1, name="new")

@@ -29,3 +29,24 @@ def test_each_needs_its_right_on_every_database_that_it_touches(make_set, tmp_pa
         clerk.shop.d.insert_one({}, bypass_document_validation=True)
     root.shop.d.insert_one({}, bypass_document_validation=True)
     assert clerk.shop.create_collection("v", viewOn="d").count_documents({}) == 1
+
+
+def test_a_rename_reveals_no_deleted_value(make_set, tmp_path):
+    """KB1361"""
+    members = make_locked_set(make_set, tmp_path, 1)
+    root = members.client
+
+    def jobs_seen_from(database):
+        login = {"username": "reader", "password": "secret", "authSource": database}
+        return str(members.new_client(**login).admin.command("listJobs", all=True)["jobs"])
+
+    for database in (root.shop, root.vault):
+        database.command("createUser", "reader", pwd="secret", roles=["read"])
+    root.vault.people.insert_many({"iban": "private"} for _ in range(2))
+    with refused(11000):
+        root.vault.people.create_index("iban", unique=True)
+    root.vault.people.update_many({}, {"$unset": {"iban": 1}})
+    for source, target in [("vault.people", "shop.people"), ("shop.people", "shop.clients")]:
+        root.admin.command("renameCollection", source, to=target)
+        assert "private" not in jobs_seen_from("shop")
+        assert "private" in jobs_seen_from("vault")

@@ -5,7 +5,10 @@ import hashlib
 import hmac
 
 import pytest
+from bson import Binary
+from hammer import Hammer
 from locked_set import make_locked_set
+from mongodb import MongoSet
 from refusals import refused
 
 
@@ -177,9 +180,55 @@ def test_a_restore_whose_staged_users_are_gone_changes_none(db, other_staged):
     merge = {"_mergeAuthzCollections": 1, "tempUsersCollection": "admin.tempusers"}
     with refused(117, "another restore"):
         admin.command(merge, db=db.name, drop=True)
-    admin.command(merge, db=db.name, drop=True)  # As for a dump with no users.
+    with refused(117, "another restore"):  # Nothing shows that this dump has no users.
+        admin.command(merge, db=db.name, drop=True)
     assert users_of(db) == present
     db.command("dropUser", "a")
+
+
+def test_a_dump_with_no_users_replaces_the_present_ones(shared_set, db):
+    restore(db.client, [dumped(db.name, "a", "one")], db=db.name)
+    db.client.admin.tempusers.drop()
+    admin = shared_set.new_client(maxPoolSize=1).admin
+    admin.list_collection_names()  # As mongorestore does before it stages anything.
+    merge = {"_mergeAuthzCollections": 1, "db": db.name, "drop": True}
+    admin.command(merge, tempUsersCollection="", tempRolesCollection="admin.temproles")
+    assert len(users_of(db)) == 1
+    admin.command(merge, tempUsersCollection="admin.tempusers")
+    assert users_of(db) == []
+
+
+def test_no_snapshot_has_a_part_of_a_restores_users(make_set):
+    """KB1368. So neither has the log that a failover cuts off."""
+    client = make_set(1).client
+    first, second = ([dumped("shop", f"{name}{n}", "one") for n in range(30)] for name in "ab")
+    restore(client, first, db="")
+    seen = set()
+    with Hammer(lambda: seen.add(client.admin.command("count", "system.users")["n"]), threads=2):
+        for users in (second, first, second):
+            restore(client, users, db="", drop=True)
+    assert seen == {30}
+
+
+def test_a_dumped_custom_role_named_admin_is_refused_without_sha_1(make_set, db):
+    """KB1354"""
+    source = make_set(1, kind=MongoSet).client
+    source.admin.command("createRole", "admin", privileges=[], roles=[])
+    user = {"pwd": "x", "roles": [{"role": "admin", "db": "admin"}]}
+    source[db.name].command("createUser", "app", mechanisms=["SCRAM-SHA-256"], **user)
+    with refused(31, "custom role"):
+        restore(db.client, source.admin.system.users.find(), db=db.name)
+    assert users_of(db) == []
+
+
+def test_own_roles_come_back_from_a_dump_of_one_database(db):
+    roles = [{"role": "archive", "db": "admin"}]
+    db.command("createUser", "app", pwd="one", roles=roles)
+    of_0_6_0 = dumped(db.name, "old", "two") | {"roles": roles, "userId": Binary(bytes(16), 4)}
+    dump = [db.client.admin.system.users.find_one({"db": db.name}), of_0_6_0]
+    db.command("dropUser", "app")
+    restore(db.client, dump, db=db.name)
+    assert [user["roles"] for user in users_of(db)] == [roles, roles]
 
 
 @pytest.mark.parametrize("name", ["config", "local"])

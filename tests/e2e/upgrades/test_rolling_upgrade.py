@@ -92,11 +92,14 @@ def write_many_kinds(members, name):
         assert member.client[name].list_collection_names() == ["notes"]
 
 
-@pytest.mark.parametrize(("size", "end"), [(5, "stop"), (3, "kill")])
+@pytest.mark.parametrize(
+    ("release", "size", "end"),
+    [("older", 5, "stop"), ("older", 3, "kill"), ("release_0_6_0", 3, "kill")],
+)
 def test_an_upgrade_under_traffic_with_a_build_a_migration_and_transactions(
-    make_set, older, size, end
+    make_set, request, release, size, end
 ):
-    members = start_older_set(make_set, older, size)
+    members = start_older_set(make_set, request.getfixturevalue(release), size)
     built, migrated, bank = Invoices(members, "built"), Invoices(members, "migrated"), Bank(members)
     members.client.test.create_collection("c")
     *followers, last = members.members
@@ -160,7 +163,11 @@ def test_an_upgrade_under_traffic_with_a_build_a_migration_and_transactions(
         assert set(member.client.test.c.distinct("_id")) == spanned | {"committed"}
 
 
-def test_an_emptied_member_copies_the_older_release_and_can_go_back_to_it(make_set, older):
+@pytest.mark.parametrize("release", ["older", "release_0_6_0"])
+def test_an_emptied_member_copies_the_older_release_and_can_go_back_to_it(
+    make_set, request, release
+):
+    older = request.getfixturevalue(release)
     members = start_older_set(make_set, older, 3, SHORT_RETENTION)
     invoices = Invoices(members)
     invoices.build(BY_FIRM, rate=0).await_end()
@@ -180,6 +187,23 @@ def test_an_emptied_member_copies_the_older_release_and_can_go_back_to_it(make_s
     upgraded.stop()
     start_with(upgraded, BINARY)
     come_back_empty(older)
+
+
+def test_a_member_of_0_6_0_applies_the_users_that_a_newer_leader_restores(make_set, release_0_6_0):
+    members = start_older_set(make_set, release_0_6_0, 3)
+    for name in "ab":
+        members.client.shop.command("createUser", name, pwd="secret", roles=["read"])
+    dump = list(members.client.admin.system.users.find())
+    for member in members.members:  # The last of them raises the set version.
+        member.stop()
+        start_with(member, BINARY)
+        make_leader(members, member)
+        names = {f"{user['user']}{member.index}" for user in dump}
+        users = [user | {"user": name} for user, name in zip(dump, names, strict=True)]
+        member.client.admin.command("_mergeAuthzCollections", users=users, db="", drop=True)
+        members.wait_until_caught_up()
+        for each in members.members:
+            assert {user["user"] for user in each.client.admin.system.users.find()} == names
 
 
 def test_what_an_older_member_could_not_apply_waits_for_its_upgrade(make_set, older):

@@ -170,6 +170,15 @@ TEST_F(CatalogTest, OnlyOneUserIsTheFirst) {
   EXPECT_TRUE(catalog_.users.empty());
 }
 
+TEST_F(CatalogTest, UsersChangeTogetherOrNotAtAll) {
+  const bson::Document record = bson::FromJson(R"({"roles": []})");
+  const SetUser add_a{.id = "admin.a", .record = record};
+  EXPECT_EQ(Refusal(SetUsers{{add_a, {.id = "admin.b", .expected = record}}}), Code::kUserNotFound);
+  EXPECT_TRUE(catalog_.users.empty());
+  Do(SetUsers{{add_a, {.id = "admin.b", .record = record}}});
+  EXPECT_EQ(catalog_.users.size(), 2);
+}
+
 TEST_F(CatalogTest, AChangeWritesOnlyWhatItTouches) {
   for (int i = 0; i < 50; ++i) Do(StartBuild{fmt::format("d.c{}", i), {Spec("a", R"({"a": 1})")}});
   const JobId job = Build(Spec("a", R"({"a": 1})"));

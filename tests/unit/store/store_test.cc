@@ -51,7 +51,7 @@ TEST_F(StoreTest, BecomesDurableAtABarrierOrWhenMemtablesFill) {
 TEST_F(StoreTest, RefusesANewerDirectoryUntouched) {
   Create();
   db_.reset();
-  std::ofstream(path() / "VERSION") << "underway-store 8\nwhatever comes next\n";
+  std::ofstream(path() / "VERSION") << "underway-store 9\nwhatever comes next\n";
   fs::create_directory(path() / "generation-9");
   const auto before = Listing(path());
   EXPECT_EQ(CodeOf([&] { Store::CheckVersion(path()); }), Code::kUnsupportedFormat);
