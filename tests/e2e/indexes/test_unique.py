@@ -157,7 +157,7 @@ def test_a_leader_that_lacks_a_unique_index_accepts_no_duplicate(make_set):
             return True
 
         wait_until(refused, "the duplicate to be refused")
-        assert members.leader() is not slow
+        wait_until(lambda: members.leader() is not slow, "a member with the index to lead")
     assert invoices.index_names(slow) == set()
     job.await_end()
     invoices.check(BY_SERIAL)
