@@ -5,8 +5,10 @@
 Such users went on writing to the source after `finish`. MongoDB cannot be made to refuse them.
 
 **Fix.** They are now an obstacle until the operator gives `--accept unblocked-users`. So is the mirror's own login, if the oplog shows another client's
-retryable write or transaction under it in the last minute. Refusing every other connection under that login was not built, since an operator's open shell would
-stop an ordinary move. An application that shares the login but is idle, or makes no retryable writes, is not seen.
+retryable write or transaction under it in the last minute. So is any other connection under that login, which shows an idle application too. mongosh does not count,
+since an operator's open shell would stop an ordinary move.
 
-**Test.** `test_an_application_that_shares_the_mirrors_login_needs_consent` in `mirrors/test_false_finishes.py`. See [who owns the
+**What remains has no fix.** An application that holds the login and has no connection looks exactly like none. The mirror could only take rights from its own login, which the way back needs.
+
+**Test.** `test_so_does_it_name_an_idle_application_under_the_mirrors_login` and `test_an_application_that_shares_the_mirrors_login_needs_consent` in `mirrors/test_false_finishes.py`. See [who owns the
 data](../design/who-owns-mirrored-data.md).

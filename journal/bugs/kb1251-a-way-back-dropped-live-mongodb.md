@@ -5,7 +5,12 @@
 After a rehearsal the operator lifted MongoDB's block and dropped the rehearsal's copy. The way back followed that drop, because it looked for the block only
 when it first began.
 
-**Fix.** It now looks for its hold before each write, every two seconds and at each resume. That costs two small reads for each batch. MongoDB's writes take no
-condition, so a batch that is already on its way at the lift still lands.
+**Fix.** It now looks for its hold before each write, every two seconds and at each resume. That costs two small reads for each batch.
 
-**Test.** `test_a_way_back_stops_once_the_old_set_takes_writes` in `mirrors/test_giving_up.py`. See [who owns the data](../design/who-owns-mirrored-data.md).
+MongoDB's writes take no condition, so a batch that was already on its way at the lift still overwrote what applications had written since. Each batch is now a transaction, and the look comes between its write and its commit.
+If the hold still stands then, an application's write to those documents waits for the commit, and comes last. One statement's error aborts a transaction, so such a batch is halved until it is alone.
+That costs a way back to MongoDB one more round trip for each batch.
+
+**What remains.** A drop or a change of an index cannot be in a transaction, so one that is on its way at the lift still lands. `tests/known/test_mongodbs_block.py` shows it.
+
+**Test.** `test_a_way_back_stops_once_the_old_set_takes_writes` and `test_a_way_backs_late_write_overwrites_none_of_live_mongodb` in `mirrors/test_giving_up.py`. See [who owns the data](../design/who-owns-mirrored-data.md).

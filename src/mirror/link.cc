@@ -125,9 +125,10 @@ bson::Document Link::WriteEach(std::string_view verb, const Namespace& ns,
   const bool mirrored = Scope().Covers(ns.database);
   if (mirrored) command.Add("bypassEmptyTsReplacement", true);
   AddPass(mirrored ? pass_ : "", command);
-  if (mirrored && guard_) guard_(*this);
   in_doubt_ = true;
-  bson::Document reply = Write(ns.database, command.Finish(), statements);
+  bson::Document reply = mirrored && guard_ ? WriteIf(ns.database, command.Finish(), statements,
+                                                      [this] { guard_(*this); })
+                                            : Write(ns.database, command.Finish(), statements);
   in_doubt_ = false;
   return reply;
 }

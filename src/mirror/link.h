@@ -64,8 +64,10 @@ class Link : public client::Client {
   // Lets Change and WriteEach through a write block. MongoDB has no passes, so there `check` runs
   // just before each Change, and throws if the pass is void.
   void UsePass(std::string pass, std::function<void(Link&)> check = nullptr);
-  // `guard` runs just before each write to mirrored data, and throws to stop it.
+  // `guard` runs before each write to mirrored data takes effect, and throws to stop it.
   void GuardWrites(std::function<void(Link&)> guard) { guard_ = std::move(guard); }
+  // Then a statement's error undoes all of its WriteEach.
+  bool guarded() const { return guard_ != nullptr; }
   // A change of the catalog. It waits for a majority.
   void Change(std::string_view database, bson::Builder& command);
   bson::Document Read(std::string_view database, bson::Builder& command);

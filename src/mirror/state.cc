@@ -152,7 +152,7 @@ template void SaveRecord(Link&, const std::string&, const Status&);
 void Authorize(Link& target, const Control& control) {
   target.UsePass(control.TargetBlock().Pass(),
                  [control](Link& link) { CheckOwner(control, LoadControl(link)); });
-  if (target.set().is_underway) return;
+  if (target.set().is_underway || !control.guarded()) return;
   target.GuardWrites([control](Link& link) { CheckGuard(link, control); });
 }
 

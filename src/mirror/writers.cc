@@ -48,9 +48,23 @@ std::optional<std::string> OtherData(Link& link, const Scope& scope) {
   return std::nullopt;
 }
 
+// An application's pool keeps its connections while it is idle. An operator's shell does not count.
+bool IsConnectedUnderLogin(Link& source) {
+  if (source.topology()->uri().user.empty()) return false;
+  bson::Builder own = Command("aggregate", 1);
+  own.Add("cursor", bson::View()).OpenArray("pipeline");
+  own.PushOpen().Open("$currentOp").Add("idleConnections", true).Close().Close();
+  bool found = false;
+  source.ForEach("admin", own.Close().Finish(), [&](bson::View client) {
+    const std::string_view name = bson::Optional(client, "appName", bson::ToString).value_or("");
+    found |= !name.starts_with("underway ") && !name.starts_with("mongosh");
+  });
+  return found;
+}
+
 // The oplog names the user of each retryable write and transaction. Those of mirrors have greater
-// numbers than any driver's. An operator who is only connected under that login does not count.
-bool LoginIsShared(Link& source, const Control& control) {
+// numbers than any driver's.
+bool WritesUnderLogin(Link& source, const Control& control) {
   constexpr uint64_t kMinute = uint64_t{60} << 32;
   if (source.topology()->uri().user.empty() || control.began_at == 0) return false;
   bson::Builder own = Command("aggregate", 1);
@@ -95,8 +109,8 @@ void CheckMongoDbSource(Link& source, const Control& control, std::vector<Obstac
   }
   if (control.consents.contains(kUnblockedUsers)) return;
   std::vector<std::string> users = UnblockedUsers(source);
-  if (LoginIsShared(source, control))
-    users.emplace_back("the mirror's own, as whom another client writes");
+  if (IsConnectedUnderLogin(source) || WritesUnderLogin(source, control))
+    users.emplace_back("the mirror's own, which another client uses");
   if (!users.empty()) {
     add(kUnblockedUsers,
         fmt::format("MongoDB cannot stop these users, and what they write there after `mirror "

@@ -56,7 +56,7 @@ def test_a_block_that_reaches_mongodb_late_is_void(make_set, make_mirror):
     assert writers(old)
 
 
-@known_bug("KB1194", "an idle application under the mirror's own login is not seen")
+@known_bug("KB1194", "an application under the mirror's login is not seen until it connects")
 def test_the_mirrors_own_login_cannot_write_after_the_finish(make_set, make_mirror, tmp_path):
     old = make_set(1, ["--keyFile", key_flags(tmp_path / "key")[1]], kind=MongoSet)
     new = make_set(1, name="new")
@@ -67,20 +67,20 @@ def test_the_mirrors_own_login_cannot_write_after_the_finish(make_set, make_mirr
     assert len(writers(old, new)) == 1
 
 
-@known_bug("KB1251", "a write that is on its way to MongoDB outlasts a lift by hand")
-def test_a_way_backs_late_write_leaves_live_mongodb_alone(make_set, make_mirror):
+@known_bug("KB1251", "a drop that is on its way to MongoDB outlasts a lift by hand")
+def test_a_way_backs_late_drop_leaves_live_mongodb_alone(make_set, make_mirror):
     old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
     old.client.shop.c.insert_one({})
     move(make_mirror, old, new)
 
     def answer(request, forward):
-        if next(decode_iter(request[BODY_OFFSET:])).get("delete") == "c":
+        if next(decode_iter(request[BODY_OFFSET:])).get("drop") == "c":
             lift_by_hand(old)
         return forward(request)
 
     with relay(old.members[0], answer) as address:
         uris = (new.uri, f"mongodb://{address}/?directConnection=true")
         back = make_mirror(new, old, uris=uris).start().following()
-        new.client.shop.c.delete_one({})
+        new.client.shop.c.drop()
         back.exit_code()
     assert old.client.shop.c.find_one()

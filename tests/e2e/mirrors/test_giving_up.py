@@ -1,11 +1,15 @@
 """Rehearsals, aborts and ways back that are given up delete no live data and leave one writer."""
 
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
+from bson import decode_iter
 from harness import underway
-from mirror_tools import assert_equal, contents
+from mirror_tools import BODY_OFFSET, assert_equal, contents
 from mongodb import MongoSet
+from relay import relay
 from write_blocks import fails, lift_by_hand, move, writers
 
 FIRM = {"firm": 42}
@@ -232,3 +236,28 @@ def test_a_finish_fails_once_the_targets_block_was_lifted(old, new, make_mirror)
     assert mirror.try_finish().returncode == 1
     assert mirror.exit_code() == 1
     assert writers(old) == [old]
+
+
+@pytest.mark.parametrize("lifted_at", ["update", "commitTransaction"])
+def test_a_way_backs_late_write_overwrites_none_of_live_mongodb(make_set, make_mirror, lifted_at):
+    old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    old.client.shop.c.insert_one({"_id": 1})
+    move(make_mirror, old, new)
+    armed, writes = threading.Event(), []
+
+    def answer(request, forward):
+        command = next(decode_iter(request[BODY_OFFSET:]))
+        if armed.is_set() and command.get(lifted_at) in ("c", 1) and not writes:
+            lift_by_hand(old)
+            writes.append(pool.submit(old.client.shop.c.replace_one, {}, {"by": "application"}))
+            wait(writes, timeout=1)  # At the commit, the way back holds the document.
+        return forward(request)
+
+    with ThreadPoolExecutor() as pool, relay(old.members[0], answer) as address:
+        uris = (new.uri, f"mongodb://{address}/?directConnection=true")
+        back = make_mirror(new, old, uris=uris).start().following()
+        armed.set()
+        new.client.shop.c.replace_one({}, {"by": "the way back"})
+        back.exit_code()
+    assert writes[0].result().modified_count == 1
+    assert old.client.shop.c.find_one()["by"] == "application"

@@ -13,7 +13,7 @@ from harness import TIMEOUT, underway, wait_until
 from job_tools import Job
 from locked_set import ROOT, key_flags, make_locked_set, root_uri
 from mirror_tools import BLOCKED, assert_equal, contents, documents, traffic
-from mongodb import MongoSet
+from mongodb import SHELL, MongoSet
 from refusals import refused
 from replica_tools import unfinished_output
 
@@ -563,7 +563,7 @@ def test_users_move_with_their_passwords_and_none_is_printed(make_set, make_mirr
     target = make_locked_set(make_set, tmp_path, 1)
     source = make_set(1, ["--keyFile", key_flags(tmp_path / "mongo-key")[1]], kind=MongoSet)
     source.new_client().admin.command("createUser", "root", pwd="old-secret", roles=["root"])
-    source.client_options |= {"username": "root", "password": "old-secret"}
+    source.client_options |= SHELL | {"username": "root", "password": "old-secret"}
     uris = (source.uri.replace("://", "://root:old-secret@"), root_uri(target))
     db = source.client.shop
     for name in ("app", "gone"):

@@ -2,7 +2,7 @@
 
 import pytest
 from locked_set import key_flags, make_locked_set, root_uri
-from mongodb import MongoSet
+from mongodb import SHELL, MongoSet
 
 
 def on(database, role):
@@ -109,7 +109,7 @@ def test_root_mirrors_views_that_it_cannot_read_as_stored(make_set, make_mirror,
     old = make_set(1, ["--keyFile", key_flags(tmp_path / "key")[1]], kind=MongoSet)
     new = make_set(1, name="new")
     old.new_client().admin.command("createUser", "root", pwd="x", roles=["root"])
-    old.client_options |= {"username": "root", "password": "x"}
+    old.client_options |= SHELL | {"username": "root", "password": "x"}
     uris = (old.uri.replace("://", "://root:x@"), new.uri)
     for name in ("shop", "crm"):
         old.client[name].c.insert_one({})

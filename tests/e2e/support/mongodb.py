@@ -10,6 +10,7 @@ from harness import ROOT, TIMEOUT, Member, ReplicaSet, wait_until
 
 INSTALLED = Path(os.environ.get("MONGOD", ROOT / "build" / "mongodb" / "bin" / "mongod"))
 MONGOD = str(INSTALLED) if INSTALLED.exists() else shutil.which("mongod")
+SHELL = {"appname": "mongosh"}  # An operator may be connected under a mirror's login.
 WITH_FAIL_POINTS = ["--setParameter", "enableTestCommands=1"]
 
 
