@@ -216,6 +216,8 @@ Document UnwrapFields(View plain) {
       out.Add(name, UnwrapFields(value.AsView()).view().AsArray());
     } else if (!value.is(Type::kDocument)) {
       out.Add(name, value);
+    } else if (name == "$elemMatch" && !value.AsView()["$regex"].missing()) {
+      out.Add(name, UnwrapFields(value.AsView()).view());  // It takes operators, and no value.
     } else if (const std::optional<OwnedValue> unwrapped = Wrapper(value.AsView()).Unwrap()) {
       out.Add(name, unwrapped->value());
     } else {

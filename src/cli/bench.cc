@@ -46,7 +46,7 @@ class Bench : public SetOptions {
   }
 
   bool Run() {
-    options_.ns = client::Namespace::Parse(ns_);
+    options_.ns = ParseNamespace(ns_);
     for (const std::string& job : jobs_) {
       std::ranges::copy(kJobs.at(job), std::back_inserter(options_.jobs));
     }

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <condition_variable>
+#include <set>
 #include <thread>
 
 #include "cli/commands.h"
@@ -102,7 +103,10 @@ class RolloutRunner {
  public:
   using Work = std::function<bson::Document(Client&, const TaskObserver&)>;
 
-  RolloutRunner(const std::vector<client::Uri>& uris, size_t width) : rollout_(uris.size(), width) {
+  // With `skipped`, a second run would repeat the work, so it must leave out those sets too.
+  RolloutRunner(const std::vector<client::Uri>& uris, size_t width,
+                std::optional<std::vector<std::string>> skipped)
+      : rollout_(uris.size(), width), skipped_(std::move(skipped)) {
     for (const client::Uri& uri : uris) sets_.push_back({uri});
   }
 
@@ -188,6 +192,17 @@ class RolloutRunner {
     return lines;
   }
 
+  std::string Advice() const {
+    std::vector<std::string> done = skipped_.value_or(std::vector<std::string>());
+    for (size_t i = 0; skipped_ && i < sets_.size(); ++i) {
+      if (rollout_.state(i) == State::kDone) done.push_back(SetName(sets_[i].uri));
+    }
+    if (done.empty()) return ". Run this again to continue.\n";
+    return Printable(
+               fmt::format(". To continue, run this again with --skip {}", fmt::join(done, ","))) +
+           "\n";
+  }
+
   bool Conclude(const CommonOptions& options) const {
     const bool ok = rollout_.Count(State::kDone) == sets_.size();
     bson::Builder result = Command("ok", ok);
@@ -201,14 +216,14 @@ class RolloutRunner {
       result.Close();
       rows.push_back({SetName(set.uri), state, set.error});
     }
-    options.Print(result.Close().Finish(),
-                  Table(rows) + Summary() + (ok ? ".\n" : ". Run this again to continue.\n"));
+    options.Print(result.Close().Finish(), Table(rows) + Summary() + (ok ? ".\n" : Advice()));
     return ok;
   }
 
   std::mutex mutex_;
   std::condition_variable changed_;
   Rollout rollout_;
+  std::optional<std::vector<std::string>> skipped_;
   std::vector<Set> sets_;
 };
 
@@ -219,6 +234,11 @@ struct FleetTask : FleetOptions {
     FleetOptions::AddTo(command);
     command.add_option("--parallel", width, "How many sets work at once, after the canary")
         ->check(CLI::PositiveNumber);
+    if constexpr (kMayRepeat) {
+      command.add_option("--skip", skipped, "The sets that an earlier run has finished")
+          ->delimiter(',')
+          ->allow_extra_args(false);
+    }
   }
 
   bool Run() const {
@@ -226,11 +246,23 @@ struct FleetTask : FleetOptions {
     const auto work = [this](Client& client, const TaskObserver& observer) {
       return task.Run(client, observer, true);
     };
-    return RolloutRunner(Sets(), width).Run(work, *this);
+    std::vector<client::Uri> sets = Sets();
+    for (const std::string& name : std::set(skipped.begin(), skipped.end())) {
+      if (std::erase_if(sets, [&](const client::Uri& set) { return SetName(set) == name; }) == 0) {
+        throw CLI::ValidationError("--skip", "the file has no set " + Printable(name));
+      }
+    }
+    bool repeats = false;
+    if constexpr (kMayRepeat) repeats = task.Repeats();
+    return RolloutRunner(sets, width, repeats ? std::optional(skipped) : std::nullopt)
+        .Run(work, *this);
   }
+
+  static constexpr bool kMayRepeat = std::is_same_v<Task, ReplaceTask>;
 
   Task task;
   size_t width = 4;
+  std::vector<std::string> skipped;
 };
 
 }  // namespace

@@ -66,7 +66,7 @@ class List : public SetOptions {
   }
 
   bool Run() {
-    const Namespace ns = Namespace::Parse(ns_);
+    const Namespace ns = ParseNamespace(ns_);
     Client client(Uri());
     client.Run(ns.database, Command("collStats", ns.collection).Finish());  // It must exist.
     const client::SetJobs members = client::ListJobs(client, false);
@@ -130,7 +130,7 @@ class Drop : public SetOptions {
 
   bool Run() const {
     if (name_ == "*") throw CLI::ValidationError("name one index: * would drop them all");
-    const Namespace ns = Namespace::Parse(ns_);
+    const Namespace ns = ParseNamespace(ns_);
     Client client(Uri());
     // Otherwise a misspelt name would pass for a drop whose reply was lost.
     const bool existed = !client::IndexesNamed(client, ns, name_).empty();

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "cli/commands.h"
+#include "cli/options.h"
 #include "cli/terminal.h"
 #include "client/uri.h"
 
@@ -116,15 +117,18 @@ int main(int argc, char** argv) {
     add(app);
   ReadIntegersAsDecimal(app);
 
+  std::vector<std::string> arguments = TakeArguments(argc, argv);
+  const bool json = std::ranges::count(arguments, "--json") != 0;
   try {
-    std::vector<std::string> arguments = TakeArguments(argc, argv);
     RefuseEmptyValues(arguments);
     app.parse(std::move(arguments));
     return 0;
   } catch (const CLI::RuntimeError& failure) {
     return failure.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kExitUsage;
+    if (app.exit(error) == 0) return 0;
+    if (json) PrintJsonFailure(underway::Code::kInvalidOptions, error.what());
+    return kExitUsage;
   } catch (const std::exception& error) {
     fmt::print(stderr, "underway: {}\n", Printable(WithoutPassword(error.what())));
     return kExitFailure;

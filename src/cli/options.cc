@@ -9,16 +9,15 @@
 
 #include "base/error.h"
 #include "base/text.h"
+#include "catalog/change.h"
 #include "cli/terminal.h"
 
 namespace underway::cli {
 namespace {
 
-void PrintJsonFailure(const CLI::App& command, Code code, const char* why) {
+void ReportFailure(const CLI::App& command, Code code, const char* why) {
   const CLI::Option* json = command.get_option_no_throw("--json");
-  if (json == nullptr || !*json || !json->as<bool>()) return;
-  bson::Builder failure = client::Command("ok", false);
-  PrintJson(failure.Add("code", CodeName(code)).Add("error", WithoutPassword(why)).Finish());
+  if (json != nullptr && *json && json->as<bool>()) PrintJsonFailure(code, why);
 }
 
 // The first line. A password is printable ASCII, so no mark or line end can be part of one.
@@ -89,6 +88,18 @@ void SetOptions::AddTo(CLI::App& command) {
   CommonOptions::AddTo(command);
 }
 
+client::Namespace ParseNamespace(std::string_view text) try {
+  client::Namespace ns = client::Namespace::Parse(text);
+  catalog::CheckNamespace(text);
+  return ns;
+} catch (const Error& error) {
+  throw CLI::ValidationError(Printable(error.what()));
+}
+
+void CheckScope(const std::string& scope) {
+  if (!scope.empty()) ParseNamespace(scope.find('.') != std::string::npos ? scope : scope + ".c");
+}
+
 void AddNoWait(CLI::App& command, bool& no_wait) {
   command.add_flag("--no-wait", no_wait, "Start the work and return; `jobs watch` follows it");
 }
@@ -100,18 +111,20 @@ void AddRateLimit(CLI::App& command, int64_t& docs_per_second) {
       ->check(CLI::NonNegativeNumber);
 }
 
+void PrintJsonFailure(Code code, const char* why) {
+  bson::Builder failure = client::Command("ok", false);
+  PrintJson(failure.Add("code", CodeName(code)).Add("error", WithoutPassword(why)).Finish());
+}
+
 void OnRun(CLI::App& command, std::function<bool()> work) {
   command.callback([&command, work = std::move(work)] {
     try {
       if (!work()) throw CLI::RuntimeError(1);
     } catch (const Error& error) {
-      PrintJsonFailure(command, error.code(), error.what());
-      throw;
-    } catch (const CLI::ValidationError& error) {
-      PrintJsonFailure(command, Code::kInvalidOptions, error.what());
+      ReportFailure(command, error.code(), error.what());
       throw;
     } catch (const std::system_error& error) {  // As std::filesystem and std::thread throw.
-      PrintJsonFailure(command, Code::kOperationFailed, error.what());
+      ReportFailure(command, Code::kOperationFailed, error.what());
       throw;
     }
   });

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "bson/value.h"
+#include "client/client.h"
 #include "client/uri.h"
 
 namespace CLI {
@@ -40,12 +41,18 @@ struct SetOptions : CommonOptions {
   std::string uri = "mongodb://127.0.0.1:27017";
 };
 
+// Of "DATABASE.COLLECTION". Throws CLI::ValidationError unless a collection can have that name.
+client::Namespace ParseNamespace(std::string_view text);
+// The same for a scope, which may also be a DATABASE, or empty for the whole set.
+void CheckScope(const std::string& scope);
+
 void AddNoWait(CLI::App& command, bool& no_wait);
 void AddRateLimit(CLI::App& command, int64_t& docs_per_second);
 
 // Runs `work` when the command is chosen. If it returns false, having said why, the exit code is 1.
 // If it throws under --json, standard output gets {ok: false, code, error}.
 void OnRun(CLI::App& command, std::function<bool()> work);
+void PrintJsonFailure(Code code, const char* why);
 
 CLI::App& AddSubcommand(CLI::App& parent, const std::string& name, const std::string& summary);
 

@@ -21,12 +21,28 @@ using client::Command;
 constexpr auto kPoll = std::chrono::milliseconds(50);
 
 // {u: operators or a pipeline}
-bson::Document ParseUpdate(const std::string& text) {
-  return Command("u", ParseObjectOrArray("the update", text).value()).Finish();
+bson::Document UpdateField(const std::string& text) {
+  return Command("u", ParseUpdate("the update", text).value()).Finish();
 }
 
 bson::View FieldsOf(bson::Value value) {
   return value.is(Type::kDocument) ? value.AsView() : bson::View();
+}
+
+// Whether `expression` may read a document above `path`. Setting the path creates those, even if it
+// gets no value.
+bool ReadsParentOf(bson::Value expression, std::string_view path) {
+  if (expression.is(Type::kDocument) || expression.is(Type::kArray)) {
+    return std::ranges::any_of(expression.AsView(), [&](const Element& each) {
+      return (each.name == "$getField" && path.find('.') != std::string_view::npos) ||
+             ReadsParentOf(each.value, path);
+    });
+  }
+  if (!expression.is(Type::kString) || path.find('.') == std::string_view::npos) return false;
+  const std::string read = fmt::format("{}.", expression.AsString());
+  return std::ranges::any_of(std::array{"$", "$$ROOT.", "$$CURRENT."}, [&](const char* root) {
+    return read != "$." && fmt::format("{}{}", root, path).starts_with(read);
+  });
 }
 
 // Whether a second run leaves alone what the first has changed.
@@ -38,8 +54,11 @@ bool BearsRepeating(bson::View filter, bson::Value update) {
   if (update.is(Type::kArray)) {
     // An expression may give no value, so one field cannot vouch for the others.
     const bson::View fields = FieldsOf(FieldsOf(update.AsView().front().value)["$set"]);
+    const auto is_read = [&](const Element& field) {
+      return ReadsParentOf(fields.AsDocument(), field.name);
+    };
     return update.AsView().Count() == 1 && !fields.empty() &&
-           std::ranges::all_of(fields, must_be_missing);
+           std::ranges::all_of(fields, must_be_missing) && std::ranges::none_of(fields, is_read);
   }
   // A positional path can pick another element the second time.
   const auto is_plain = [](const Element& field) {
@@ -71,6 +90,21 @@ std::optional<int64_t> RunningJob(Client& client, const std::string& ns, uint64_
   return std::nullopt;
 }
 
+// The leader refuses a statement that a listing of jobs has overtaken, and then expects it again,
+// at once and in the same session.
+bson::Document Send(Client client, const std::string& leader, std::string_view database,
+                    bson::View command) {
+  try {
+    return client.RunOn(leader, database, command);
+  } catch (const Error& error) {
+    if (error.code() != Code::kExceededTimeLimit ||
+        !std::string_view(error.what()).ends_with("It has changed nothing: send it again")) {
+      throw;
+    }
+    return client.RunOn(leader, database, command);
+  }
+}
+
 bson::Document ReplyOf(std::future<bson::Document>& sent) try {
   return sent.get();
 } catch (const Error& error) {
@@ -96,19 +130,20 @@ void UpdateTask::AddTo(CLI::App& command) {
 }
 
 void DeleteTask::Check() const {
-  client::Namespace::Parse(ns_);
-  const bson::Document filter = ParseObject("the filter", filter_);
-  if (!update_ || BearsRepeating(filter, ParseUpdate(*update_)["u"])) return;
+  ParseNamespace(ns_);
+  const bson::Document filter = ParseFilter("the filter", filter_);
+  if (!update_ || BearsRepeating(filter, UpdateField(*update_)["u"])) return;
   throw CLI::ValidationError(
       R"(a second run could change a document twice: have the update $set a field for which the )"
-      R"(filter has {"$exists": false}. A pipeline must be one $set, of such fields alone)");
+      R"(filter has {"$exists": false}. A pipeline must be one $set, of such fields alone, )"
+      R"(and must not read the parent of a dotted one)");
 }
 
 bson::Document DeleteTask::Run(Client& client, const TaskObserver& observer, bool wait) const {
-  const client::Namespace ns = client::Namespace::Parse(ns_);
+  const client::Namespace ns = ParseNamespace(ns_);
   RequireCollection(client, ns);
-  const bson::Document filter = ParseObject("the filter", filter_);
-  const bson::Document update = update_ ? ParseUpdate(*update_) : bson::Document();
+  const bson::Document filter = ParseFilter("the filter", filter_);
+  const bson::Document update = update_ ? UpdateField(*update_) : bson::Document();
   bson::Builder builder = Command(update_ ? "update" : "delete", ns.collection);
   // A set that cannot keep the limit then refuses the statement before it begins.
   if (docs_per_second_ != 0) builder.Add("docsPerSecond", docs_per_second_);
@@ -136,7 +171,7 @@ bson::Document DeleteTask::Run(Client& client, const TaskObserver& observer, boo
     if (!runs) runs.emplace(client, ns_, digest);
     std::packaged_task<bson::Document(std::stop_token)> send(
         [&, leader = client.Leader(), topology = client.topology()](const std::stop_token& stop) {
-          return Client(topology, stop).RunOn(leader, ns.database, command);
+          return Send(Client(topology, stop), leader, ns.database, command);
         });
     std::future<bson::Document> sent = send.get_future();
     const std::jthread sender(std::move(send));

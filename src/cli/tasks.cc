@@ -166,6 +166,9 @@ std::string EntryText(bson::View entry) {
   for (const std::string& member : client::StringsIn(entry, "unreachable")) {
     text += fmt::format("; {} is unreachable, and will follow when it returns", member);
   }
+  for (const std::string& member : client::StringsIn(entry, "behind")) {
+    text += fmt::format("; {} has no vote, and is still at work", member);
+  }
   return text;
 }
 
@@ -202,7 +205,7 @@ bson::Document IndexTask::Definition() const {
   if (hidden_) index.Add("hidden", true);
   if (expire_after_seconds_) index.Add("expireAfterSeconds", *expire_after_seconds_);
   if (!partial_filter_.empty()) {
-    index.Add("partialFilterExpression", ParseObject("--partial", partial_filter_).view());
+    index.Add("partialFilterExpression", ParseFilter("--partial", partial_filter_).view());
   }
   if (!collation_.empty()) index.Add("collation", ParseObject("--collation", collation_).view());
   return index.Finish();
@@ -259,6 +262,7 @@ void MigrationTask::AddTo(CLI::App& command) {
 
 void MigrationTask::Check() const {
   if (scope_.empty() && !all_) throw CLI::ValidationError("name what to migrate, or give --all");
+  CheckScope(scope_);
   if (cluster_by_.empty() == (format_ == 2)) {
     throw CLI::ValidationError("--to 2 needs --cluster-by, and --to 1 takes none");
   }
@@ -315,7 +319,7 @@ bson::Document MigrationTask::Run(Client& client, const TaskObserver& observer, 
 }
 
 std::vector<Namespace> CollectionsIn(Client& client, const std::string& scope) {
-  if (scope.find('.') != std::string::npos) return {Namespace::Parse(scope)};
+  if (scope.find('.') != std::string::npos) return {ParseNamespace(scope)};
   std::vector<std::string> databases = {scope};
   if (scope.empty()) {
     databases.clear();
@@ -357,6 +361,13 @@ bson::Document FollowJob(Client& client, const std::string& ns, int64_t id,
   entry.Add("id", id).Add("done", true).OpenArray("unreachable");
   for (const client::MemberJobs& member : last) {
     if (member.server.role == client::Role::kUnreachable) entry.Push(member.server.address);
+  }
+  entry.Close().OpenArray("behind");
+  for (const client::MemberJobs& member : last) {
+    const bson::View job = member.Find(id);
+    if (!member.server.votes && !job.empty() && !client::HasEnded(job)) {
+      entry.Push(member.server.address);
+    }
   }
   return entry.Close().Finish();
 }

@@ -17,8 +17,8 @@ struct TaskObserver {
   std::function<void(int64_t id, const client::SetJobs&)> show;
 };
 
-// Run returns {jobs: [{ns, id, done, unreachable: [MEMBER]}]}, where a collection with nothing to
-// do has no id. It throws if a job fails.
+// Run returns {jobs: [{ns, id, done, unreachable: [MEMBER], behind: [MEMBER]}]}, where a collection
+// with nothing to do has no id. It throws if a job fails.
 class IndexTask {
  public:
   void AddTo(CLI::App& command);
@@ -26,7 +26,7 @@ class IndexTask {
 
   // Throws if the options make no sense.
   void Check() const { Definition(), ns(); }
-  client::Namespace ns() const { return client::Namespace::Parse(ns_); }
+  client::Namespace ns() const { return ParseNamespace(ns_); }
   bson::Document Definition() const;
 
  protected:
@@ -50,6 +50,8 @@ class ReplaceTask : public IndexTask {
   void AddTo(CLI::App& command);
   bson::Document Run(client::Client& client, const TaskObserver& observer, bool wait) const;
   void Check() const { key_.empty() ? void(ns()) : IndexTask::Check(); }
+  // Whether a second run does the work again where the first has done it.
+  bool Repeats() const { return !if_different_; }
 
  private:
   bool if_different_ = false;

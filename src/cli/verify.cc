@@ -3,10 +3,13 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <deque>
 #include <map>
+#include <set>
 
 #include "bson/fields.h"
 #include "bson/json.h"
+#include "catalog/unfinished_output.h"
 #include "cli/tasks.h"
 #include "cli/terminal.h"
 #include "client/jobs.h"
@@ -22,6 +25,7 @@ using client::Namespace;
 struct Answer {
   bson::Document reply;
   std::string error;
+  bool missing = false;  // There is no such collection at that position.
 };
 
 struct Findings {
@@ -70,6 +74,7 @@ std::vector<Findings> Examine(Client& client, const Namespace& ns, int64_t posit
       answer.reply = examiner.RunOn(findings.address, ns.database, command.Finish());
     } catch (const Error& error) {
       answer.error = error.what();
+      answer.missing = error.code() == Code::kNamespaceNotFound;
     }
   });
   for (const client::Server& server : client.topology()->Current().unasked) {
@@ -97,6 +102,59 @@ std::string Problem(const Findings& member, const Findings& leader) {
   return own.size() == leaders.size() ? "" : "not compared: an index is not ready on the leader";
 }
 
+// A collection that is not there for its check may have been renamed. So the scope is listed again,
+// and those with a new UUID, or an unchecked one, follow.
+class Agenda {
+ public:
+  Agenda(Client& client, std::string scope) : client_(client), scope_(std::move(scope)) { List(); }
+
+  std::optional<Namespace> Next() {
+    if (waiting_.empty() && !missed_.empty()) {
+      if (++listings_ == kMostListings) {
+        Fail(Code::kConflictingOperationInProgress,
+             "collections keep vanishing before their check, such as {}", missed_);
+      }
+      List();
+    }
+    if (waiting_.empty()) return std::nullopt;
+    std::tie(current_, current_uuid_) = waiting_.front();
+    waiting_.pop_front();
+    seen_.insert(current_uuid_);
+    return current_;
+  }
+
+  void NoteMissing() {
+    seen_.erase(current_uuid_);
+    // Its successor is as new as any collection that is made after the listing.
+    if (!catalog::UnfinishedOutput::Parse(current_.collection)) missed_ = current_.Full();
+  }
+
+ private:
+  static constexpr int kMostListings = 10;
+
+  void List() {
+    missed_.clear();
+    for (const Namespace& ns : CollectionsIn(client_, scope_)) {
+      bson::Builder list = Command("listCollections", 1);
+      list.Open("filter").Add("name", ns.collection).Close();
+      std::string uuid = ns.Full();
+      client_.ForEach(ns.database, list.Finish(), [&](bson::View row) {
+        uuid = bson::ToDocument(bson::Field(row, "info"))["uuid"].bytes();
+      });
+      if (!seen_.contains(uuid)) waiting_.emplace_back(ns, uuid);
+    }
+  }
+
+  Client& client_;
+  const std::string scope_;
+  std::deque<std::pair<Namespace, std::string>> waiting_;
+  std::set<std::string> seen_;
+  Namespace current_;
+  std::string current_uuid_;
+  std::string missed_;
+  int listings_ = 0;
+};
+
 }  // namespace
 
 void Verify::AddTo(CLI::App& command) {
@@ -106,12 +164,15 @@ void Verify::AddTo(CLI::App& command) {
 }
 
 bool Verify::Run() const {
+  CheckScope(scope_);
   Client client(Uri());
   ProgressDisplay display;
   bool passed = true;
   bson::Builder checks;
   std::vector<Row> rows = {{"COLLECTION", "MEMBER", "POSITION", "RESULT"}};
-  for (const Namespace& ns : CollectionsIn(client, scope_)) {
+  Agenda agenda(client, scope_);
+  while (const std::optional<Namespace> next = agenda.Next()) {
+    const Namespace& ns = *next;
     display.Say("Verifying " + ns.Full());
     // Before the pin, a build may yet end. After it, a member that lags has heard of each.
     std::map<std::string, std::string> building;
@@ -122,6 +183,11 @@ bool Verify::Run() const {
     NoteBuilds(client, ns, building);
     const auto leader = std::ranges::find(members, leader_address, &Findings::address);
     if (leader == members.end()) Fail(Code::kNodeNotFound, "the leader left the set meanwhile");
+    if (leader->validation.missing && ns.Full() != scope_) {
+      display.Say(ns.Full() + " was dropped or renamed meanwhile");
+      agenda.NoteMissing();
+      continue;
+    }
 
     for (const Findings& member : members) {
       std::string result = Problem(member, *leader);

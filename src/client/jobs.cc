@@ -51,6 +51,16 @@ std::function<bool(bson::View)> BuildsIndex(const Namespace& ns, bson::View inde
   };
 }
 
+// One for which an earlier run would still wait. Neither an index's first build, nor a member that
+// catches up or has no vote, is a reason to leave out a rebuild.
+std::optional<int64_t> AwaitedReplacement(Client& client,
+                                          const std::function<bool(bson::View)>& matches) {
+  SetJobs members = ListJobs(client, true);
+  std::erase_if(members, [](const MemberJobs& member) { return !member.server.votes; });
+  return LatestJob(members, false,
+                   [&](bson::View job) { return matches(job) && IsTruthy(job["replaces"]); });
+}
+
 // The server may have stored the filter in the spelling of an equal one.
 bool SameFilter(bson::View stored, bson::View wanted) {
   const bson::Value a = stored["partialFilterExpression"];
@@ -255,10 +265,9 @@ std::optional<int64_t> StartReplacement(Client& client, const Namespace& ns, bso
     const auto built_it = [&](bson::View job) {
       return BuildsIndex(ns, index)(job) && IsTruthy(job["committed"]);
     };
-    // A member that catches up is no reason to leave out a rebuild.
     const std::optional<int64_t> job = how == Replace::kIfDifferent
                                            ? JobToAwait(client, {}, built_it)
-                                           : LatestJob(ListJobs(client, true), false, built_it);
+                                           : AwaitedReplacement(client, built_it);
     if (job || (how == Replace::kIfDifferent && !IsTruthy(named[0]["building"]))) return job;
   }
   bson::Builder command = BuildCommand(ns, index, docs_per_second);

@@ -104,14 +104,16 @@ void DropDatabase(Call& call) {
                 catalog::DropDatabase{std::string(call.request().database), /*keeps_names=*/true});
 }
 
-bson::Document DescribeCollection(const store::CollectionView& collection, uint64_t set_hash) {
+bson::Document DescribeCollection(const store::CollectionView& collection, uint64_t set_hash,
+                                  const catalog::Format& by_default) {
   std::string uuid;
   PutFixed(uuid, set_hash);
   PutBigEndian64(uuid, collection.definition().id);
   bson::Builder out;
   out.Add("name", CollectionOf(collection.definition().ns)).Add("type", "collection");
   out.Open("options").AddAll(write::CollectionOptions(collection.definition()));
-  if (const catalog::Format& format = collection.definition().format; !format.cluster_by.empty()) {
+  if (const catalog::Format& format = collection.definition().format;
+      format != catalog::Format() || format != by_default) {
     AddFormat(out.Open("comment").Open(kFormatInComment), format);
     out.Close().Close();
   }
@@ -150,7 +152,7 @@ void ListCollections(Call& call) {
   const bool sees_trusted = call.Allows(auth::Level::kBackup, auth::kAdminDatabase);
   for (const store::CollectionView& collection : call.snapshot()->collections(prefix)) {
     if (!sees_trusted && IsTrusted(collection.definition().ns)) continue;
-    offer(DescribeCollection(collection, set_hash));
+    offer(DescribeCollection(collection, set_hash, call.snapshot()->catalog().default_format));
   }
   const catalog::Catalog& catalog = call.snapshot()->catalog();
   for (const std::string& ns : catalog.ViewNames(prefix))

@@ -61,6 +61,16 @@ void AddDefinition(bson::Builder& out, const catalog::Job& job) {
   if (job.finished_ms != 0) out.Add("finished", bson::Date{job.finished_ms});
 }
 
+// Whether it has committed a successor, and some member may still need the index that it replaced.
+bool Replaces(const catalog::Catalog& catalog, const catalog::Job& job) {
+  const catalog::Collection* collection = catalog.Find(job.ns);
+  return collection != nullptr &&
+         std::ranges::any_of(collection->retired, [&](const catalog::Index& retired) {
+           const catalog::Index* successor = collection->FindIndex(retired.spec.name);
+           return successor != nullptr && successor->job == job.id;
+         });
+}
+
 void AddUnfinished(bson::Builder& out, const store::CollectionView& collection,
                    const LocalState& local) {
   const Reading& reading = local.reading;
@@ -145,6 +155,7 @@ std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, const Runn
     if (complete && !job.running() && !IsSettling(job, local) && !all) continue;
     bson::Builder out;
     AddDefinition(out, job);
+    if (Replaces(snapshot.catalog(), job)) out.Add("replaces", true);
     if (complete) {
       AddFinished(out, job, local);
     } else {

@@ -1,5 +1,6 @@
 #include "member/restore.h"
 
+#include "base/set_version.h"
 #include "log/disk.h"
 #include "member/directory_lock.h"
 #include "member/store_machine.h"
@@ -37,7 +38,8 @@ std::string Prepare(const fs::path& incoming, const SavedStore& saved) {
     StoreMachine machine(store, applier, [](const auto& install) { install(); });
     machine.Install(copy);
     origin = saved.replay(machine);
-    write::HoldRestoredStore(store);
+    // A release that would ignore the hold must neither open the store nor join its set.
+    if (write::HoldRestoredStore(store)) machine.FollowSetVersion([] { return kSetVersion7; });
     machine.Checkpoint(copy);
   }
   fs::remove_all(scratch);

@@ -19,22 +19,25 @@ bool Expires(const catalog::Index& index) { return index.spec.expire_after_secon
 
 }  // namespace
 
-void HoldRestoredStore(store::Store& store) {
-  store.Run([](store::Step& step) {
+bool HoldRestoredStore(store::Store& store) {
+  bool holds = false;
+  store.Run([&](store::Step& step) {
     std::string ids;
     for (const auto& [ns, collection] : step.before().catalog().collections) {
       if (std::ranges::any_of(collection->indexes, Expires)) PutFixed(ids, collection->id);
     }
-    if (!ids.empty()) step.batch().SetSessionRecord(kKey, MakeRecord(kNeverExpires, ids));
+    holds = !ids.empty();
+    if (holds) step.batch().SetSessionRecord(kKey, MakeRecord(kNeverExpires, ids));
     step.batch().SetSessionRecord(kArchiveMarkKey, "");  // The new set has no archive yet.
     for (StatementProgress& progress : ListStatements(step.before())) {
       if (progress.finished_ms) continue;
-      progress.paused = progress.restored = true;
+      holds = progress.paused = progress.restored = true;
       const auto [key, value] = ProgressRecord(progress);
       step.batch().SetSessionRecord(key, value);
     }
   });
   store.Barrier();
+  return holds;
 }
 
 std::vector<catalog::CollectionId> HeldCollectionIds(const store::Snapshot& snapshot) {

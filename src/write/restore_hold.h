@@ -14,8 +14,9 @@ namespace underway::write {
 class Draft;
 
 // Durably holds every collection that has a TTL index, and pauses every unfinished statement, of a
-// store that no member serves yet. All stores of one backup end up equal.
-void HoldRestoredStore(store::Store& store);
+// store that no member serves yet. All stores of one backup end up equal. Returns whether
+// anything is held.
+bool HoldRestoredStore(store::Store& store);
 
 // The collections whose documents must not expire, sorted. Some may have been dropped since. The
 // hold is on the collection, so that it outlasts the replacement of an index.

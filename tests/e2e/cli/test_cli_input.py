@@ -4,7 +4,7 @@ import json
 import subprocess
 
 import pytest
-from bson import Decimal128
+from bson import DBRef, Decimal128
 from harness import BINARY, TIMEOUT, underway
 
 INVOICE = {"_id": 1, "vat": Decimal128("0.16"), "number": "ac"}
@@ -16,6 +16,10 @@ INVOICE = {"_id": 1, "vat": Decimal128("0.16"), "number": "ac"}
         ["update", "{}", '{"$set": {"vat": {"$numberDecimal": "0,19"}}}'],
         ["update", "{}", '{"$set": {"vat": 1}}, "upsert": true'],
         ["delete", "[]"],
+        ["delete", '{"vat": {"$ne": {"$numberdecimal": "0.16"}}}'],
+        ["delete", '{"$or": [{"vat": {"$not": {"$in": [{"$decimal": "0.16"}]}}}]}'],
+        ["update", "{}", '{"$set": {"vat": {"rate": {"$numberdecimal": "0.19"}}}}'],
+        ["update", "{}", '{"$addToSet": {"ids": {"$each": [{"$objectId": "0"}]}}}'],
         ["delete", '{"_id": {"$gte": 18446744073709551617}}'],
         ["delete", '{"_id": {"$gt": 0}, "_id": {"$lt": 5}}'],
     ],
@@ -33,6 +37,55 @@ def test_operators_that_look_like_extended_json_stay_operators(shared_set, db):
     matching = '{"number": {"$regex": "^a", "$ne": "ac"}, "_id": {"$type": 16}}'
     underway("delete", db.c.full_name, matching, "--uri", shared_set.uri)
     assert list(db.c.find()) == [INVOICE]
+
+
+def test_conditions_on_elements_and_references_pass(shared_set, db):
+    """KB1494"""
+    db.c.insert_one({"_id": 1, "tags": ["ab", "c"], "lines": [{"n": 1}, {"n": 2}], "empty": {}})
+    matching = """{"tags": {"$elemMatch": {"$regex": "^a"}}, "empty": {},
+                   "lines": {"$all": [{"$elemMatch": {"n": {"$gt": 1}}}]}}"""
+    change = """{"$pull": {"lines": {"n": {"$lt": 2}}}, "$addToSet": {"tags": {"$each": ["d"]}},
+                 "$set": {"firm": {"$ref": "firms", "$id": 7}}}"""
+    underway("update", db.c.full_name, matching, change, "--uri", shared_set.uri)
+    assert db.c.find_one({}, {"_id": 0, "empty": 0}) == {
+        "tags": ["ab", "c", "d"],
+        "lines": [{"n": 2}],
+        "firm": DBRef("firms", 7),
+    }
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["delete", "invoices", "{}"],
+        ["index", "create", "shop.$c", "firm"],
+        ["index", "list", "shop."],
+        ["index", "verify", "my shop"],
+        ["migrate", ".c", "--to", "1"],
+        ["index", "drop", "shop.c"],
+    ],
+)
+def test_a_bad_name_or_a_missing_argument_is_a_wrong_command_line(shared_set, arguments):
+    result = underway(*arguments, "--json", "--uri", shared_set.uri, check=False)
+    assert result.returncode == 2 and not json.loads(result.stdout)["ok"]
+
+
+@pytest.mark.parametrize(
+    ("source", "code"), [("$discount", 2), ("$$ROOT.discount", 2), ("$discount.old", 0)]
+)
+def test_a_pipeline_cannot_read_the_parent_that_it_creates(shared_set, db, source, code):
+    """KB1377"""
+    db.c.insert_many([{"discount": 5}, {}])
+    words = [
+        '{"discount.amount": {"$exists": false}}',
+        json.dumps([{"$set": {"discount.amount": source}}]),
+    ]
+    states = []
+    for _ in range(2):
+        result = underway("update", db.c.full_name, *words, "--uri", shared_set.uri, check=False)
+        assert result.returncode == code
+        states.append(list(db.c.find()))
+    assert states[0] == states[1]
 
 
 def test_one_password_from_a_pipe_serves_a_fleet(make_set, tmp_path):

@@ -216,6 +216,7 @@ def test_what_an_older_member_could_not_apply_waits_for_its_upgrade(make_set, ol
     french = {"collation": {"locale": "fr"}}
     changes = [
         ("shop", {"collMod": "c", "validator": {"a": 1}}),
+        ("shop", {"collMod": "c", "validationLevel": "moderate"}),
         ("shop", {"create": "v", "viewOn": "c"}),
         ("shop", {"createIndexes": "notes", "indexes": [{"key": {"memo": "text"}}]}),
         ("shop", {"create": "french", **french}),
