@@ -129,9 +129,11 @@ StagePtr MakeFacet(Value spec, const Environment& environment) {
 StagePtr MakeUnionWith(Value spec, const Environment& environment) {
   Environment inner = environment;
   inner.keeps_scores = expr::HasScores(environment.variables);
-  if (spec.is(Type::kString)) {
-    return std::make_unique<UnionWith>(OpenNested(spec.AsString(), {}, inner));
-  }
+  const auto open = [&](std::string_view from, View stages) {
+    const auto order = std::span(query::kNoJoinPath).first(inner.joins_view ? 1 : 0);
+    return std::make_unique<UnionWith>(OpenNested(from, stages, inner, {}, order));
+  };
+  if (spec.is(Type::kString)) return open(spec.AsString(), {});
   const View options = bson::ToDocument({"$unionWith", spec});
   for (const auto& [name, value] : options) {
     if (name != "coll" && name != "pipeline")
@@ -140,7 +142,7 @@ StagePtr MakeUnionWith(Value spec, const Environment& environment) {
   const View stages = bson::Optional(options, "pipeline", bson::ToArray).value_or(View());
   const bool own_documents = BeginsWithDocuments(stages) && options["coll"].missing();
   const std::string_view from = own_documents ? "" : bson::ToString(bson::Field(options, "coll"));
-  return std::make_unique<UnionWith>(OpenNested(from, stages, inner));
+  return open(from, stages);
 }
 
 }  // namespace underway::aggregate

@@ -85,8 +85,11 @@ class JoinTable::Selection : public query::Stream {
       Refill(std::move(run), op);
       if (std::exchange(latest_, place) == place) continue;
       if (table_.collection_ == nullptr) {
-        op.Tick(1 + std::ssize(payload) / 4096);
-        return (held_ = bson::Document(std::move(payload))).view();
+        Reader pointer(payload);
+        const uint64_t offset = pointer.Varint();
+        held_ = bson::Document(table_.Read(offset, pointer.Varint()));
+        op.Tick(1 + std::ssize(held_.bytes()) / 4096);
+        return held_.view();
       }
       CHECK(table_.collection_->FindById(payload, document_));
       op.Tick(1 + std::ssize(document_.bytes()) / 4096);
@@ -147,13 +150,17 @@ std::unique_ptr<JoinTable> JoinTable::Build(query::Stream& documents,
                                             std::string_view path,
                                             const collation::Collator* collator,
                                             const query::SortOptions& options, Operation& op) {
+  auto table = std::make_unique<JoinTable>();
+  table->collection_ = collection;
+  table->collator_ = collator;
   query::Sorter sorter(0, options);
   std::string record;
   std::string boxed;
   try {
     for (uint64_t place = 0; const std::optional<View> document = documents.Next(op); ++place) {
-      const std::string payload =
-          collection != nullptr ? bson::Key((*document)["_id"]) : std::string(document->bytes());
+      const std::string payload = collection != nullptr ? bson::Key((*document)["_id"])
+                                                        : table->AppendDocument(*document, options);
+      if (options.spill_directory.empty() && table->bytes() > options.memory_bytes) return nullptr;
       // These are the values that a filter's equality tries.
       filter::PathWalk(filter::Leaf::kElementsAndWhole, [&](Value value) {
         const uint64_t hash = HashOf(expr::OrNull(value), collator);
@@ -174,38 +181,49 @@ std::unique_ptr<JoinTable> JoinTable::Build(query::Stream& documents,
     if (error.code() != Code::kQueryExceededMemoryLimitNoDiskUseAllowed) throw;
     return nullptr;
   }
-  auto table = std::make_unique<JoinTable>();
-  table->collection_ = collection;
-  table->collator_ = collator;
   while (const std::optional<View> sorted = sorter.Next(op))
-    table->Append(sorted->front().value.AsBinary(), options);
+    table->AppendRecord(sorted->front().value.AsBinary(), options);
   return table;
 }
 
-void JoinTable::Append(std::string_view record, const query::SortOptions& options) {
-  const uint64_t end = written() + unwritten_.size();
-  if (blocks_.empty() || end - blocks_.back().offset >= kBlockBytes) {
-    blocks_.push_back({Load<uint64_t>(record.data()), end});
-    const bool full = unwritten_.size() > options.memory_bytes / 2 ||
-                      (unwritten_.size() > bytes() / 2 && memory_.ShouldShrink());
-    if (full && !options.spill_directory.empty()) {
-      if (!file_) file_.emplace(options.spill_directory);
-      file_->Append(unwritten_);
-      std::string().swap(unwritten_);
-    }
+std::string JoinTable::AppendDocument(View document, const query::SortOptions& options) {
+  SpillIfFull(options);
+  memory_.Set(bytes() + document.bytes().size());
+  std::string pointer;
+  PutVarint(pointer, end());
+  PutVarint(pointer, document.bytes().size());
+  unwritten_ += document.bytes();
+  return pointer;
+}
+
+void JoinTable::AppendRecord(std::string_view record, const query::SortOptions& options) {
+  if (blocks_.empty() || end() - blocks_.back().offset >= kBlockBytes) {
+    blocks_.push_back({Load<uint64_t>(record.data()), end()});
+    SpillIfFull(options);
     memory_.Set(bytes() + kBlockBytes);
   }
   unwritten_ += record;
 }
 
+void JoinTable::SpillIfFull(const query::SortOptions& options) {
+  const bool full = unwritten_.size() > options.memory_bytes / 2 ||
+                    (unwritten_.size() > bytes() / 2 && memory_.ShouldShrink());
+  if (!full || options.spill_directory.empty()) return;
+  if (!file_) file_.emplace(options.spill_directory);
+  file_->Append(unwritten_);
+  std::string().swap(unwritten_);
+}
+
+std::string JoinTable::Read(uint64_t offset, size_t size) const {
+  if (offset >= written()) return unwritten_.substr(offset - written(), size);
+  std::string bytes(size, '\0');
+  file_->Read(offset, bytes);
+  return bytes;
+}
+
 std::string JoinTable::ReadBlock(size_t block) const {
   const uint64_t begin = blocks_[block].offset;
-  const uint64_t end =
-      block + 1 < blocks_.size() ? blocks_[block + 1].offset : written() + unwritten_.size();
-  if (begin >= written()) return unwritten_.substr(begin - written(), end - begin);
-  std::string bytes(end - begin, '\0');
-  file_->Read(begin, bytes);
-  return bytes;
+  return Read(begin, (block + 1 < blocks_.size() ? blocks_[block + 1].offset : end()) - begin);
 }
 
 std::unique_ptr<query::Stream> JoinTable::Candidates(std::span<const Value> values) const {

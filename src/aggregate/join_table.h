@@ -1,6 +1,6 @@
 // The `_id`s of a collection's documents, in the order of the hash of one field, for a $lookup that
-// no index serves. It moves to disk when it outgrows its memory. Of a view it holds whole
-// documents.
+// no index serves. It moves to disk when it outgrows its memory. Of a view it holds each
+// document once, ahead of the records that point to it.
 //
 // Invariant: the candidates for some values include every document whose field equals one of them,
 // each once and in natural order. The caller still applies its filter.
@@ -57,8 +57,14 @@ class JoinTable {
                                           std::string_view path,
                                           const collation::Collator* collator,
                                           const query::SortOptions& options, Operation& op);
-  void Append(std::string_view record, const query::SortOptions& options);
+  // Returns the payload that points to it.
+  std::string AppendDocument(bson::View document, const query::SortOptions& options);
+  void AppendRecord(std::string_view record, const query::SortOptions& options);
+  void SpillIfFull(const query::SortOptions& options);
   uint64_t written() const { return file_ ? file_->size() : 0; }
+  uint64_t end() const { return written() + unwritten_.size(); }
+  // No spill may have fallen within these bytes.
+  std::string Read(uint64_t offset, size_t size) const;
   std::string ReadBlock(size_t block) const;
 
   const store::CollectionView* collection_ = nullptr;  // Null if it holds documents.

@@ -1,5 +1,8 @@
 // $lookup. It plans one query for each distinct input, so it uses whatever indexes are ready.
 // If those queries keep scanning the collection, it hashes the collection instead.
+//
+// Invariant: an input's matches have one order, whatever was joined before it. So the hash table,
+// which has the stored order, serves only the inputs that no index does.
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
@@ -106,6 +109,10 @@ class Lookup : public Stage {
     for (Probe& probe : EqualitiesOf(stages_, Inner().variables)) {
       if (probe.value.value().missing()) join_paths_.push_back(std::move(probe.path));
     }
+    // If a view's own filter has an index on such a path, that says nothing of the join.
+    if (view_budget_ && OpenNested(from_, {}, environment_, {}, join_paths_)->HasJoinIndex()) {
+      join_paths_ = {query::kNoJoinPath[0]};
+    }
   }
 
   std::optional<View> Next(Operation& op) override {
@@ -193,6 +200,7 @@ class Lookup : public Stage {
     if (snapshot.catalog().views.Find(ns) == nullptr) return;
     const Resolved view = ResolveView(snapshot.catalog(), ns, {});
     const store::CollectionView* collection = snapshot.Find(view.ns);
+    environment_.joins_view = true;
     view_budget_ = collection != nullptr ? collection->count() : 0;
     if (stages_.bytes().find("$text") != std::string_view::npos) view_budget_ = INT64_MAX;
     if (IsRepeatable(view.stages)) return;
@@ -202,6 +210,7 @@ class Lookup : public Stage {
 
   // An index may serve only a view's own filter, so there the work of all joins is added up.
   bool EndsScan(const Nested& join) {
+    if (join.HasJoinIndex()) return false;
     if (!view_budget_) return join.IsNaturalScan();
     *view_budget_ -= std::max(join.stats().keys_examined, join.stats().documents_examined);
     return *view_budget_ <= 0;
@@ -232,7 +241,11 @@ class Lookup : public Stage {
   std::unique_ptr<Nested> OpenJoin(std::vector<Value> values, View stages, Operation& op) {
     const Environment inner = Inner();
     hashed_stages_.reset();
-    if (scans_ == 0) return OpenNested(from_, stages, inner, {}, join_paths_);
+    const auto plan = [&] { return OpenNested(from_, stages, inner, {}, join_paths_); };
+    if (scans_ == 0) return plan();
+    if (MayHaveJoinIndex()) {
+      if (auto planned = plan(); planned->HasJoinIndex()) return planned;
+    }
     const std::vector<Probe> probes =
         local_.empty() ? ProbesOf(stages, inner.variables) : std::vector<Probe>();
     if (hashed_path_.empty()) HashIfItHelps(probes, op);
@@ -242,10 +255,27 @@ class Lookup : public Stage {
     } else if (values.empty() && !local_.empty()) {
       values = {Value::Null()};
     }
-    if (!table_ || values.empty()) return OpenNested(from_, stages, inner, {}, join_paths_);
+    if (!table_ || values.empty()) return plan();
     hashed_stages_.emplace(std::string(stages.bytes()));
     hashed_environment_ = inner;
     return OverNested(table_->Candidates(values), stages, inner);
+  }
+
+  // A sparse or partial index, or one of another collation, serves some inputs and not others.
+  bool MayHaveJoinIndex() {
+    if (may_have_join_index_) return *may_have_join_index_;
+    const catalog::Catalog& catalog = environment_.snapshot->catalog();
+    const std::string ns = fmt::format("{}.{}", environment_.database, from_);
+    const catalog::Collection* collection = catalog.Find(ResolveView(catalog, ns, {}).ns);
+    const auto serves = [&](const std::string& path) {
+      const auto has_path = [&](const catalog::Index& index) {
+        return !index.spec.key.view()[path].missing();
+      };
+      return path == "_id" || path == collection->format.cluster_by ||
+             std::ranges::any_of(collection->indexes, has_path);
+    };
+    may_have_join_index_ = collection != nullptr && std::ranges::any_of(join_paths_, serves);
+    return *may_have_join_index_;
   }
 
   // By the foreign field, or by a path whose value is seen to differ from one input to the next.
@@ -379,6 +409,7 @@ class Lookup : public Stage {
   absl::flat_hash_map<std::string, bson::Document> cache_;
   size_t cached_bytes_ = 0;
   int64_t scans_ = 0;
+  std::optional<bool> may_have_join_index_;
   std::optional<int64_t> view_budget_;  // What joins may yet examine before a view is hashed.
   std::vector<Probe> first_probes_;     // of an early input
   std::string hashed_path_;             // set once, even if the table then does not fit

@@ -124,6 +124,7 @@ class Chain : public Nested {
   int64_t DocumentsNeeded() const override { return MostTaken(Rest()); }
   bool IgnoresOrder() const override { return ignores_order_; }
   bool IsNaturalScan() const override { return plan_ != nullptr && plan_->IsNaturalScan(); }
+  bool HasJoinIndex() const override { return plan_ != nullptr && plan_->HasJoinIndex(); }
   query::Stats stats() const override { return plan_ != nullptr ? plan_->stats() : query::Stats(); }
 
  private:

@@ -14,6 +14,7 @@ class Sample : public Stage {
   Sample(int64_t size, const query::SortOptions& options) : size_(size), sorter_(size, options) {}
 
   std::optional<bson::View> Next(Operation& op) override {
+    if (size_ == 0) return std::nullopt;
     while (const std::optional<bson::View> document = input().Next(op)) {
       char key[sizeof(uint64_t)];
       StoreAt(key, uint64_t{random_()});
@@ -37,8 +38,8 @@ class Sample : public Stage {
 
 StagePtr MakeSample(const bson::Element& stage, const Environment& environment) {
   const bson::Value size = OptionsOf(stage, {"size"})["size"];
-  const int64_t count = size.IsNumber() ? expr::Number(size).Truncate().value_or(0) : 0;
-  if (count <= 0) Fail(Code{28747}, "the size of $sample must be a positive number");
+  const int64_t count = size.IsNumber() ? expr::Number(size).Truncate().value_or(-1) : -1;
+  if (count < 0) Fail(Code{28747}, "the size of $sample must be a number that is not negative");
   return std::make_unique<Sample>(count, environment.sort_options);
 }
 

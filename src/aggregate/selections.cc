@@ -157,7 +157,11 @@ using Make = std::function<AccumulatorPtr(const Wanted&)>;
 // The count, `n`, may depend on the fields of a group's _id.
 Accumulation WithCount(expr::Expression input, Make make, Wanted wanted, Value n,
                        const expr::Variables& variables, Use use) {
-  if (n.missing() || n.IsNumber() || use != Use::kGroup) {
+  // While a $lookup checks its stages, its variables have no values.
+  const auto has_value = [&] {
+    return n.IsNullish() || !ConstantOf({"n", n}, variables).value().IsNullish();
+  };
+  if (n.missing() || n.IsNumber() || (use != Use::kGroup && has_value())) {
     if (!n.missing()) wanted.count = expr::ParseHowMany(ConstantOf({"n", n}, variables));
     return {std::move(input), [make = std::move(make), wanted](Value) { return make(wanted); }};
   }

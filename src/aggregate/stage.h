@@ -24,6 +24,8 @@ struct Environment {
   size_t enclosing_pipelines = 0;
   // The results join a stream that has text scores, and keep theirs. Stages do not inherit it.
   bool keeps_scores = false;
+  // It is part of a join with a view, whose unions must have the order of its hash table.
+  bool joins_view = false;
 };
 
 // Where a document's array comes in parts, each in a copy of the document: how many elements the
@@ -107,6 +109,7 @@ class Nested : public Pipeline {
   // As for a Stage, and for a query::Plan.
   virtual bool IgnoresOrder() const = 0;
   virtual bool IsNaturalScan() const = 0;
+  virtual bool HasJoinIndex() const = 0;
   virtual query::Stats stats() const = 0;
 };
 

@@ -91,11 +91,10 @@ class Curve : public Accumulator {
       Fail(Code::kTypeMismatch,
            "$derivative and $integral need a sortBy of numbers, or of dates with a 'unit'");
     }
-    if (!y.IsNumber() && (is_area_ || !y.is(Type::kDate))) {
-      Fail(Code::kTypeMismatch, "$derivative and $integral need numbers, not {}",
-           bson::TypeName(y.type()));
-    }
-    const Point point{AsCoordinate(x), AsCoordinate(y)};
+    const bool has_y = y.IsNumber() || (!is_area_ && y.is(Type::kDate));
+    const Point point{AsCoordinate(x), has_y ? AsCoordinate(y) : Number(0),
+                      has_y ? std::nullopt : std::optional(y.type())};
+    if (is_area_) point.Check();  // A slope reads only the ends of its window.
     if (is_area_ && !points_.empty()) area_.Add(Trapezoid(points_.back(), point).value());
     const bool replaces = !slides_ && points_.size() == 2;
     if (replaces) points_.pop_back();
@@ -110,6 +109,8 @@ class Curve : public Accumulator {
   Value Finish(expr::Arena& arena) override {
     if (points_.empty()) return Value::Null();
     if (is_area_) return arena.Make(unit_ ? area_.Total() / *unit_ : area_.Total());
+    points_.front().Check();
+    points_.back().Check();
     const Number run = points_.back().x - points_.front().x;
     if (run.IsZero()) return Value::Null();
     const Number slope = (points_.back().y - points_.front().y) / run;
@@ -118,7 +119,14 @@ class Curve : public Accumulator {
 
  private:
   struct Point {
+    void Check() const {
+      if (!bad_type) return;
+      Fail(Code::kTypeMismatch, "$derivative and $integral need numbers, not {}",
+           bson::TypeName(*bad_type));
+    }
+
     Number x, y;
+    std::optional<Type> bad_type;  // Of the value in place of `y`.
   };
   static constexpr ptrdiff_t kPointBytes = sizeof(Point);
 

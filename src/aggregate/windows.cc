@@ -52,7 +52,8 @@ class Window {
         inside_(queues) {}
 
   const WindowFunction& function() const { return function_; }
-  size_t bytes() const { return memory_.bytes() + ahead_.bytes() + inside_.bytes(); }
+  size_t queued_bytes() const { return ahead_.bytes() + inside_.bytes(); }
+  size_t bytes() const { return memory_.bytes() + queued_bytes(); }
 
   bool Serves(Value x) const {
     return !day_ ||
@@ -256,6 +257,9 @@ class SetWindowFields : public Stage {
     if (outputs.Count() > kMaxOutputs)
       Fail(Code::kBadValue, "$setWindowFields has at most {} outputs", kMaxOutputs);
     query::SortOptions queues = environment.sort_options;
+    // Each queue spills at a fixed share. With no disk, only their sum is limited.
+    const bool may_spill = !queues.spill_directory.empty();
+    if (!may_spill) most_queued_bytes_ = std::exchange(queues.memory_bytes, SIZE_MAX);
     queues.memory_bytes /= 2;
     waiting_.emplace(queues);
     queues.memory_bytes /= std::max<size_t>(2 * outputs.Count(), 1);
@@ -355,7 +359,15 @@ class SetWindowFields : public Stage {
     waiting_->Push(document);
     expr::Arena arena(&op);
     const Value x = SortValueOf(document);
-    for (Window& window : windows_) window.Enqueue(document, x, arena);
+    size_t queued_bytes = waiting_->bytes();
+    for (Window& window : windows_) {
+      window.Enqueue(document, x, arena);
+      queued_bytes += window.queued_bytes();
+    }
+    if (queued_bytes > most_queued_bytes_) {
+      Fail(Code::kQueryExceededMemoryLimitNoDiskUseAllowed,
+           "a window needs more memory, or allowDiskUse");
+    }
   }
 
   const View sort_;
@@ -364,6 +376,7 @@ class SetWindowFields : public Stage {
   const collation::Collator* const collator_;
   std::optional<query::Sorter> by_partition_;
   std::deque<Window> windows_;
+  size_t most_queued_bytes_ = SIZE_MAX;
   MemoryCharge parsed_;
 
   std::string partition_key_;  // of the last document that was read

@@ -79,7 +79,9 @@ void AddOpenRequests(Call& call) {
   call.reply().OpenArray("openRequests");
   for (const ListingFence::OpenRequest& request : requests) {
     if (!call.Allows(auth::Level::kRead, DatabaseOf(request.ns))) continue;
-    call.reply().PushOpen().Add("kind", request.deletes ? "delete" : "update");
+    call.reply().PushOpen().Add("kind", request.merges    ? "merge"
+                                        : request.deletes ? "delete"
+                                                          : "update");
     call.reply().Add("ns", request.ns).Add("started", bson::Date{request.started_ms}).Close();
   }
   call.reply().Close();

@@ -7,6 +7,7 @@
 #include "job/engine.h"
 #include "member/member.h"
 #include "write/blocks.h"
+#include "write/merge_rule.h"
 #include "write/transactions.h"
 
 namespace underway::command {
@@ -28,11 +29,6 @@ void CheckAllowed(const catalog::Catalog& catalog, const catalog::Change& change
   write::CheckBlocks(catalog, change, /*pass=*/"");
 }
 
-bson::Document PipelineThatGives(bson::View document) {
-  bson::Builder stages;
-  return stages.PushOpen().Open("$replaceWith").Add("$literal", document).Close().Close().Finish();
-}
-
 }  // namespace
 
 OutputWriter::OutputWriter(Call& call)
@@ -43,7 +39,9 @@ OutputWriter::OutputWriter(Call& call)
       caller_(CallerOf(call)),
       bypasses_validator_(call.arguments().Flag("bypassDocumentValidation")),
       writing_(std::make_shared<Operation>(op_.deadline())),
-      transaction_{RandomBytes(kUuidBytes).append(call.owner()), 0, std::string(call.owner())} {}
+      transaction_{.session = RandomBytes(kUuidBytes).append(call.owner()),
+                   .user = std::string(call.owner()),
+                   .takes_locks = false} {}
 
 template <class T, class Start>
 T OutputWriter::Await(const Start& start, std::shared_ptr<const void> borrowed) {
@@ -52,14 +50,19 @@ T OutputWriter::Await(const Start& start, std::shared_ptr<const void> borrowed) 
   const auto promise = std::make_shared<std::promise<T>>();
   std::future<T> outcome = promise->get_future();
   writing_->SetInline(false);
-  start([promise, writing = writing_, borrowed = std::move(borrowed)](T result) {
-    promise->set_value(std::move(result));
-  });
+  start([promise, writing = writing_, turn = turn_.lock(),
+         borrowed = std::move(borrowed)](T result) { promise->set_value(std::move(result)); });
   while (outcome.wait_for(kPoll) != std::future_status::ready) {
     if (op_.killed()) writing_->Kill();
     op_.Check();
   }
   return outcome.get();
+}
+
+void OutputWriter::ConfirmLead() {
+  const auto error =
+      Await<std::optional<Error>>([&](const auto& done) { member_.replica().LeaderRead(done); });
+  if (error) throw Error(*error);
 }
 
 catalog::Applied OutputWriter::Change(const catalog::Change& change,
@@ -123,9 +126,10 @@ void OutputWriter::Write(Mode mode, const std::string& ns, std::vector<bson::Doc
       statement.document = document;
     } else {
       statement.filter = documents.emplace_back(bson::Builder().Add(document.front()).Finish());
-      statement.update = mode == Mode::kReplace
-                             ? document.AsDocument()
-                             : documents.emplace_back(PipelineThatGives(document)).view().AsArray();
+      statement.update =
+          mode == Mode::kReplace
+              ? document.AsDocument()
+              : documents.emplace_back(write::PipelineThatGives(document)).view().AsArray();
     }
   }
   const auto start = [&](const auto& done) {

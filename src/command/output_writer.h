@@ -23,6 +23,13 @@ class OutputWriter {
   Operation& op() const { return op_; }
   Term term() const { return term_; }
 
+  const std::shared_ptr<const write::Caller>& caller() const { return caller_; }
+  bool bypasses_validator() const { return bypasses_validator_; }
+  // A write that goes on after this has given up on it keeps the turn.
+  void set_turn(std::weak_ptr<const void> turn) { turn_ = std::move(turn); }
+
+  // The current snapshot then has all that any leader has acknowledged.
+  void ConfirmLead();
   catalog::Applied Change(const catalog::Change& change,
                           const write::Precondition& precondition = nullptr);
   // Makes the collection that a $out fills, in the database of `like.ns`, and returns its name.
@@ -30,7 +37,8 @@ class OutputWriter {
   void AwaitIndexes(const std::string& ns, const catalog::Applied& build);
   void Write(Mode mode, const std::string& ns, std::vector<bson::Document> documents);
 
-  // Until Commit, writes are part of a transaction. Beginning one aborts the last.
+  // Until Commit, writes are part of a transaction that takes no locks. Beginning one aborts the
+  // last.
   void Begin();
   std::shared_ptr<const store::Snapshot> Read() const;
   void Commit();
@@ -49,6 +57,7 @@ class OutputWriter {
   const bool bypasses_validator_;
   // The writes' own, since one may go on after this has given up on it.
   const std::shared_ptr<Operation> writing_;
+  std::weak_ptr<const void> turn_;
   write::Retry transaction_;
   bool has_committed_ = false;
 };

@@ -4,10 +4,12 @@
 
 #include "aggregate/pipeline.h"
 #include "aggregate/views.h"
+#include "base/set_version.h"
 #include "catalog/unfinished_output.h"
 #include "collation/spec.h"
 #include "command/batches.h"
 #include "command/collection_options.h"
+#include "command/job_requests.h"
 #include "command/merge_stage.h"
 #include "command/output_writer.h"
 #include "command/service.h"
@@ -16,6 +18,7 @@
 #include "index/spec.h"
 #include "member/member.h"
 #include "store/store.h"
+#include "write/statement_record.h"
 #include "write/transaction.h"
 
 namespace underway::command {
@@ -29,17 +32,18 @@ constexpr size_t kBatchBytes = 2 << 20;
 
 // The request's own bytes go with its reply, which may come first.
 struct Task {
-  bson::Element last_stage() const { return stage.view().front(); }
+  aggregate::Options Options() const {
+    return {expr::Variables::FromLet(let, SetMillis(), collator), hint, sort_options};
+  }
 
-  std::string from;
+  bool merges = false;
+  write::MergeDefinition pipeline;  // Of a $out, only its source and its stages.
   std::string into;
-  bson::Document stages;  // But for the last.
-  bson::Document stage;
   bson::Document let;
   bson::OwnedValue hint;
   query::SortOptions sort_options;
-  bool in_batches = false;
   const collation::Collator* collator = nullptr;
+  std::shared_ptr<write::MergeTurns::Turn> turn;  // Of an atomic $merge, once it has one.
 };
 
 bson::View LastStage(const Arguments& arguments) {
@@ -68,19 +72,39 @@ bson::Document Inheritance(const catalog::Collection* collection) {
       .Push(collection->keeps_images)
       .Push(collection->format.cluster_by);
   for (const catalog::Index& index : collection->indexes) {
-    if (index.state != catalog::IndexState::kCommitted || index.preparation != 0) {
+    if (index.state != catalog::IndexState::kCommitted) {
       Fail(Code::kConflictingOperationInProgress,
-           "$out cannot replace {} while its index '{}' is built or made unique", collection->ns,
-           index.spec.name);
+           "$out cannot replace {} while its index '{}' is built", collection->ns, index.spec.name);
     }
-    out.Push(index::Describe(index.spec));
+    out.Push(index::Describe(index.spec)).Push(index.preparation != 0);
   }
   return out.Finish();
 }
 
-void Out(const Task& task, const aggregate::Options& options, OutputWriter& writer) {
+// One that is prepared to become unique is built as a unique one. That refuses duplicates, and
+// waits for the members that must be able to enforce it.
+void CopyIndexes(const catalog::Collection& from, const std::string& ns, OutputWriter& writer) {
+  catalog::StartBuild build{ns};
+  for (const catalog::Index& index : from.indexes) {
+    build.specs.emplace_back(index.spec).unique = index.RefusesDuplicates();
+  }
+  writer.AwaitIndexes(ns, writer.Change(build));
+  const catalog::Catalog built = writer.member().store().Current()->catalog();
+  for (const catalog::Index& index : from.indexes) {
+    if (index.preparation == 0) continue;
+    const catalog::Collection* to = built.Find(ns);
+    const catalog::Index* copy = to != nullptr ? to->FindIndex(index.spec.name) : nullptr;
+    for (const auto uniqueness : {catalog::Uniqueness::kNone, catalog::Uniqueness::kPrepared}) {
+      writer.Change(catalog::SetUniqueness{ns, copy != nullptr ? copy->id : 0, uniqueness});
+    }
+  }
+}
+
+void Out(const Task& task, OutputWriter& writer) {
+  const aggregate::Options options = task.Options();
   store::Store& store = writer.member().store();
-  auto results = aggregate::Open(store.Current(), task.from, task.stages, options);
+  auto results =
+      aggregate::Open(store.Current(), task.pipeline.from, task.pipeline.stages, options);
   const catalog::Catalog before = store.Current()->catalog();
   before.RefuseView(task.into);
   const catalog::Collection* old = before.Find(task.into);
@@ -101,11 +125,7 @@ void Out(const Task& task, const aggregate::Options& options, OutputWriter& writ
     writer.Write(Mode::kInsert, ns, std::move(batch));
   }
   results.reset();
-  if (old != nullptr && !old->indexes.empty()) {
-    catalog::StartBuild build{ns};
-    for (const catalog::Index& index : old->indexes) build.specs.push_back(index.spec);
-    writer.AwaitIndexes(ns, writer.Change(build));
-  }
+  if (old != nullptr && !old->indexes.empty()) CopyIndexes(*old, ns, writer);
   writer.Change(catalog::RenameCollection{ns, task.into, /*drop_target=*/true},
                 [=, into = task.into](const catalog::Catalog& catalog) {
                   if (id_in(catalog) != id || Inheritance(catalog.Find(into)) != inherited) {
@@ -130,70 +150,74 @@ void Transact(OutputWriter& writer, const std::function<void()>& work) {
   }
 }
 
-void Merge(const Task& task, const aggregate::Options& options, OutputWriter& writer) {
-  const MergeStage stage(task.last_stage(), task.into, options.variables);
-  const auto open = [&](const std::shared_ptr<const store::Snapshot>& snapshot) {
-    stage.CheckIndex(*snapshot);
-    return aggregate::Open(snapshot, task.from, task.stages, options);
-  };
-  const auto merge = [&](std::span<const bson::Document> results) {
-    while (!results.empty()) {
-      MergeStage::Writes writes = stage.Merge(results, writer.Read(), writer.op());
-      writer.Write(stage.replaces() ? Mode::kReplace : Mode::kUpdate, task.into,
-                   std::move(writes.updates));
-      writer.Write(Mode::kInsert, task.into, std::move(writes.inserts));
-      results = results.subspan(writes.results);
-    }
-  };
-  if (!task.in_batches) {
-    return Transact(writer, [&] {
-      const auto results = open(writer.Read());
-      for (Documents batch; !(batch = NextBatch(*results, writer.op())).empty();) merge(batch);
-    });
-  }
-  const auto results = open(writer.member().store().Current());
-  // It halves with each attempt, so that hot and large documents pass, and grows with each commit.
-  size_t portion = kBatchDocuments;
-  for (Documents batch; !(batch = NextBatch(*results, writer.op())).empty();) {
-    for (std::span<const bson::Document> rest = batch; !rest.empty();) {
-      size_t count = 0;
-      try {
-        Transact(writer, [&] {
-          count = std::min(rest.size(), portion);
-          portion = (count + 1) / 2;
-          merge(rest.first(count));
-        });
-      } catch (const Error& error) {
-        if (error.code() == Code::kTransactionTooLarge && count > 1) continue;
-        throw;
+std::unique_ptr<query::Stream> OpenMerge(const Task& task, const write::MergeRule& rule,
+                                         const aggregate::Options& options,
+                                         const std::shared_ptr<const store::Snapshot>& snapshot) {
+  snapshot->catalog().RefuseView(task.into);
+  rule.UniqueIndex(snapshot->catalog().Find(task.into));
+  return aggregate::Open(snapshot, task.pipeline.from, task.pipeline.stages, options);
+}
+
+void Merge(const Task& task, OutputWriter& writer) {
+  const aggregate::Options options = task.Options();
+  const write::MergeRule rule(task.pipeline, task.into, options.variables);
+  Transact(writer, [&] {
+    const auto results = OpenMerge(task, rule, options, writer.Read());
+    for (Documents batch; !(batch = NextBatch(*results, writer.op())).empty();) {
+      for (std::span<const bson::Document> rest = batch; !rest.empty();) {
+        MergeWrites writes = PlanMerge(rule, rest, writer.Read(), writer.op());
+        writer.Write(rule.replaces() ? Mode::kReplace : Mode::kUpdate, task.into,
+                     std::move(writes.updates));
+        writer.Write(Mode::kInsert, task.into, std::move(writes.inserts));
+        rest = rest.subspan(writes.results);
       }
-      rest = rest.subspan(count);
-      portion = 2 * count;
     }
+  });
+}
+
+// Checks the whole pipeline first, so that a mistake in it leaves neither a job nor a collection.
+void StartJob(const Task& task, OutputWriter& writer, std::function<void(write::Outcome)> done) {
+  writer.ConfirmLead();
+  store::Store& store = writer.member().store();
+  const aggregate::Options options = task.Options();
+  OpenMerge(task, write::MergeRule(task.pipeline, task.into, options.variables), options,
+            store.Current());
+  write::StatementDefinition definition(
+      write::Verb::kUpdate, {.hint = task.hint, .bypasses_validator = writer.bypasses_validator()},
+      task.let, options.variables);
+  definition.merge = task.pipeline;
+  write::CheckSize(definition);
+  for (;;) {
+    const std::shared_ptr<const store::Snapshot> snapshot = store.Current();
+    if (const catalog::Collection* target = snapshot->catalog().Find(task.into)) {
+      return writer.member().writer().statement_jobs().StartMerge(
+          writer.term(), *target, std::move(definition), writer.caller(), writer.op(),
+          std::move(done));
+    }
+    writer.Change(catalog::CreateCollection{task.into});
   }
 }
 
-std::optional<Error> Perform(const Task& task, OutputWriter& writer) try {
+// The error that `work` ends with, as its client must hear it.
+std::optional<Error> Perform(OutputWriter& writer, absl::FunctionRef<void()> work) try {
   const Operation::Scope scope(writer.op());
-  const aggregate::Options options{expr::Variables::FromLet(task.let, SetMillis(), task.collator),
-                                   task.hint, task.sort_options};
-  task.last_stage().name == "$out" ? Out(task, options, writer) : Merge(task, options, writer);
+  work();
   return std::nullopt;
 } catch (const Error& error) {
   // Drivers would take either of the first two for a request that has changed nothing.
   if (error.code() == Code::kNotWritablePrimary ||
       writer.member().replica().WritableTerm() != writer.term()) {
-    return Error(Code::kInterruptedDueToReplStateChange, "leadership ended during the pipeline");
+    return Error(Code::kInterruptedDueToReplStateChange,
+                 "leadership ended during the pipeline, whose outcome is unknown");
   }
   if (IsOverload(error) && writer.has_committed()) return UnknownOutcome(error.what());
-  if (task.in_batches ||
-      (error.code() != Code::kTransactionTooLarge && error.code() != Code::kNoSuchTransaction))
+  if (error.code() != Code::kTransactionTooLarge && error.code() != Code::kNoSuchTransaction)
     return error;
   return Error(Code::kTransactionTooLarge,
                fmt::format("the $merge is too large or too slow to be atomic, and has changed "
                            "nothing. One may change {} "
-                           "documents, of {} MiB, within a minute. Add comment: \"{}\" to merge in "
-                           "batches, which is not atomic",
+                           "documents, of {} MiB, within a minute. Add comment: \"{}\" to run it "
+                           "as a job, which is not atomic",
                            write::Transaction::kMaxDocuments, write::Transaction::kMaxBytes >> 20,
                            write::kRunAsJob));
 } catch (const std::exception& unexpected) {
@@ -203,38 +227,38 @@ std::optional<Error> Perform(const Task& task, OutputWriter& writer) try {
 Task Parse(Call& call) {
   const Request& request = call.request();
   const Arguments& arguments = call.arguments();
-  Task task{.stage = bson::Document(LastStage(arguments)),
+  const bson::Element stage = LastStage(arguments).front();
+  Task task{.merges = stage.name == "$merge",
+            .pipeline = {.may_spill = arguments.Flag("allowDiskUse", true)},
             .let = bson::Document(arguments.Document("let")),
-            .hint = bson::OwnedValue(arguments.Hint()),
-            .sort_options = call.service().SortOptions(arguments.Flag("allowDiskUse", true)),
-            .in_batches = request.comment.Identical(bson::OwnedValue::String(write::kRunAsJob))};
-  const bson::Element stage = task.last_stage();
+            .hint = bson::OwnedValue(arguments.Hint())};
+  task.sort_options = call.service().SortOptions(task.pipeline.may_spill);
+  std::string& from = task.pipeline.from;
   if (request.in_transaction)
     Fail(Code::kOperationNotSupportedInTransaction, "{} cannot run in a transaction", stage.name);
   if (request.snapshot_read || request.at_position != 0)
     Unsupported(fmt::format("{} at an earlier snapshot", stage.name));
   if (arguments.Flag("explain")) Unsupported(fmt::format("explain of {}", stage.name));
-  if (task.stage.view().Count() != 1) Fail(Code{40323}, "a stage must have exactly one field");
+  if (LastStage(arguments).Count() != 1) Fail(Code{40323}, "a stage must have exactly one field");
   bson::Builder stages;
   const bson::View all = arguments.Array("pipeline");
   size_t left = all.Count();
   for (const bson::Element& each : all) {
     if (--left > 0) stages.Push(each.value);
   }
-  task.stages = stages.Finish();
+  task.pipeline.stages = stages.Finish();
   if (request.body.front().value.IsNumber()) {
-    if (!aggregate::BeginsWithDocuments(task.stages))
+    if (!aggregate::BeginsWithDocuments(task.pipeline.stages))
       Unsupported(fmt::format("{} in {{aggregate: 1}} without $documents", stage.name));
-    task.from = request.NamespaceOf(kNoCollection);
+    from = request.NamespaceOf(kNoCollection);
   } else {
-    catalog::CheckNamespace(task.from = request.Namespace());
+    catalog::CheckNamespace(from = request.Namespace());
   }
-  task.collator =
-      collation::Parse(arguments.Document("collation"),
-                       aggregate::DefaultCollator(call.snapshot()->catalog(), task.from));
-  const bool replaces = stage.name == "$out";
-  task.into = replaces ? OutputNamespace(stage, request.database)
-                       : MergeStage::Into(stage, request.database);
+  task.collator = collation::Parse(arguments.Document("collation"),
+                                   aggregate::DefaultCollator(call.snapshot()->catalog(), from));
+  const bool replaces = !task.merges;
+  task.into =
+      replaces ? OutputNamespace(stage, request.database) : MergeTarget(stage, request.database);
   call.Require(auth::Level::kRead, request.database);
   call.Require(arguments.Flag("bypassDocumentValidation") ? auth::Level::kAdmin
                : replaces                                 ? auth::Level::kWrite
@@ -242,7 +266,15 @@ Task Parse(Call& call) {
                DatabaseOf(task.into));
   RequireChangeOfTrusted(call, task.into);
   RequireSetVersion7(call, stage.name);
+  if (task.merges) ParseMerge(stage, task.pipeline);
   return task;
+}
+
+void Answer(Call& call, std::string_view from) {
+  bson::Builder& cursor = call.reply().Open("cursor");
+  cursor.OpenArray("firstBatch").Close().Add("id", int64_t{0}).Add("ns", from).Close();
+  call.set_snapshot(call.member().store().Current());
+  AwaitWriteConcern(call);
 }
 
 }  // namespace
@@ -253,41 +285,102 @@ void NoteOutputStage(Request& request) {
   static const Command kWriting{request.command->name,
                                 [](Call& call) { call.service().outputs().Run(call); },
                                 Kind::kChange, Need::kLogin, request.command->fields};
-  request.command = &kWriting;
+  // As any write, a job outlasts its client's connection and its member's shutdown.
+  static const Command kJob{request.command->name,
+                            [](Call& call) { call.service().outputs().RunAsJob(call); },
+                            Kind::kWrite,
+                            Need::kLogin,
+                            request.command->fields,
+                            "",
+                            kAudited};
+  const bool is_job = name == "$merge" && AsksForJob(request) && !request.txn_number;
+  request.command = is_job ? &kJob : &kWriting;
+}
+
+void Outputs::Admit(Call& call) const {
+  call.op().MarkRefusable();
+  if (pool_.queued() >= call.service().options().max_queued_requests)
+    throw OverloadError("too many pipelines wait to write");
 }
 
 void Outputs::Run(Call& call) {
-  call.op().MarkRefusable();
-  const auto task = std::make_shared<const Task>(Parse(call));
-  if (pool_.queued() >= call.service().options().max_queued_requests)
-    throw OverloadError("too many pipelines wait to write");
+  Admit(call);
+  const auto task = std::make_shared<Task>(Parse(call));
   const auto writer = std::make_shared<OutputWriter>(call);
   call.set_may_have_effect(true);
   call.op().SetInline(false);
   // It keeps the call, and so its operation.
   const Done done = call.Await<std::optional<Error>>(
-      [from = task->from, writer](Call& call, const std::optional<Error>& error) {
+      [from = task->pipeline.from, writer](Call& call, const std::optional<Error>& error) {
         // A commit or a rename goes on when the time to wait for it has run out.
         const bool late = error && error->code() == Code::kMaxTimeMSExpired;
         call.set_may_have_effect(late || writer->has_committed());
         if (error) throw Error(*error);
-        call.reply()
-            .Open("cursor")
-            .OpenArray("firstBatch")
-            .Close()
-            .Add("id", int64_t{0})
-            .Add("ns", from)
-            .Close();
-        call.set_snapshot(call.member().store().Current());
-        AwaitWriteConcern(call);
+        Answer(call, from);
       });
   call.Own(task);
-  pool_.Post([queued = std::weak_ptr(task), writer, done] {
-    const std::shared_ptr<const Task> task = queued.lock();
+  const auto run = [queued = std::weak_ptr(task), writer, done] {
+    const std::shared_ptr<Task> task = queued.lock();
     if (!task) return;
-    const std::optional<Error> error = Perform(*task, *writer);
+    const std::optional<Error> error =
+        Perform(*writer, [&] { task->merges ? Merge(*task, *writer) : Out(*task, *writer); });
     writer->Abort();
     done(error);
+  };
+  if (!task->merges) return pool_.Post(run);
+  // It waits for its turn without a thread.
+  pool_.Post([this, queued = std::weak_ptr(task), writer, done, run] {
+    const std::shared_ptr<Task> task = queued.lock();
+    if (!task) return;
+    const std::optional<Error> error = Perform(*writer, [&] {
+      task->turn = member_.writer().statement_jobs().TakeMergeTurn(writer->term(), task->into);
+      if (!task->turn->IsBehindPaused()) return;
+      Fail(Code::kConflictingOperationInProgress,
+           "an earlier $merge into {} is paused: resume or abort its job", task->into);
+    });
+    if (error) return done(error);
+    writer->set_turn(task->turn);
+    task->turn->Await([this, run] { pool_.Post(run); });
+  });
+}
+
+void Outputs::RunAsJob(Call& call) {
+  Admit(call);
+  const auto task = std::make_shared<const Task>(Parse(call));
+  if (!member_.replica().AllMembersRead(kSetVersion8)) {
+    Fail(Code::kIllegalOperation, "$merge with {} needs every member to run release 0.6.1 or later",
+         write::kRunAsJob);
+  }
+  write::StatementTurns& open = member_.writer().statement_turns();
+  const ListingFence::OpenRequest request{
+      .ns = task->into, .started_ms = WallMillis(), .merges = true};
+  const std::shared_ptr<const void> listed(
+      nullptr, [&open, number = open.List(request)](const void*) { open.Unlist(number); });
+  if (const auto refusal = call.acknowledged() ? RefusalOfLateJob(call, request) : std::nullopt) {
+    throw Error(*refusal);
+  }
+  const auto writer = std::make_shared<OutputWriter>(call);
+  call.op().SetInline(false);
+  const auto done = call.Await<write::Outcome>(
+      [from = task->pipeline.from](Call& call, const write::Outcome& outcome) {
+        const write::StatementResult result =
+            outcome.results.empty() ? write::StatementResult() : outcome.results.front();
+        call.set_may_have_effect(result.modified != 0);
+        if (const auto& error = outcome.error ? outcome.error : result.error) throw Error(*error);
+        Answer(call, from);
+      });
+  // Once it has left the queue, only the job can tell what it has changed.
+  const auto is_claimed = std::make_shared<std::atomic<bool>>();
+  call.IfAbandoned([is_claimed](Call&, const Error& reason) {
+    if (!is_claimed->exchange(true)) throw Error(reason);
+    return false;
+  });
+  pool_.Post([task, writer, listed, is_claimed, done] {
+    if (is_claimed->exchange(true)) return;
+    const auto ended = [listed, done](write::Outcome outcome) { done(std::move(outcome)); };
+    if (auto error = Perform(*writer, [&] { StartJob(*task, *writer, ended); })) {
+      done({.error = std::move(error)});
+    }
   });
 }
 

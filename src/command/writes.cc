@@ -5,6 +5,7 @@
 #include "aggregate/views.h"
 #include "collation/spec.h"
 #include "command/counters.h"
+#include "command/job_requests.h"
 #include "command/mirroring.h"
 #include "command/reads.h"
 #include "command/service.h"
@@ -29,8 +30,7 @@ constexpr auto kWriteConcernSlice = std::chrono::milliseconds(100);
 // Parsing more statements would hold up the other connections of a network thread.
 constexpr size_t kMaxInlineStatements = 1000;
 constexpr size_t kMaxInlineQueryBytes = 16 << 10;
-// Of a reply's write errors: the last that keeps its text may itself be as long as the others.
-constexpr size_t kMaxErrorTextBytes = 3 * write::kMaxWriteErrorBytes;
+constexpr size_t kLeastErrorRoom = 1 << 20;
 
 bson::Value ToUpdate(const bson::Element& field) {
   if (!field.value.is(bson::Type::kArray)) ToDocument(field);
@@ -63,29 +63,6 @@ write::Statement ParseDelete(bson::View document) {
           .hint = fields.Hint(),
           .multi = limit == 0,
           .collation = fields.Document("collation")};
-}
-
-bool AsksForJob(const Request& request) {
-  const bson::Value comment = request.comment;
-  return comment.is(bson::Type::kString) && comment.AsString() == write::kRunAsJob;
-}
-
-// A client that gave up before its request was listed may have seen a list without it, and repeated
-// the request. One that gives up from now on will find it listed.
-std::optional<Error> RefusalOfLateJob(Call& call, Verb verb) {
-  if (call.client().connection().HasClientLeft()) {
-    return Error(Code::kInterrupted, "the client left before the statement began");
-  }
-  if (call.service().listing_fence().Passes(
-          {call.request().Namespace(), verb == Verb::kDelete, WallMillis()},
-          std::string(call.request().session).append(call.owner()), call.client().last_reply(),
-          call.member().replica().WritableTerm(), Clock::now())) {
-    return std::nullopt;
-  }
-  call.AskToResend();
-  return Error(Code::kExceededTimeLimit,
-               "the statement may be older than a list of jobs that lacked it. It has changed "
-               "nothing: send it again");
 }
 
 // It takes the right to remove the validator. Without one, there is nothing to bypass.
@@ -188,7 +165,10 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
     write.docs_per_second = *rate;
   }
   if (write.may_run_as_job && call.acknowledged()) {
-    write.refusal_once_listed = [&call, verb] { return RefusalOfLateJob(call, verb); };
+    write.refusal_once_listed = [&call, verb] {
+      return RefusalOfLateJob(call,
+                              {call.request().Namespace(), verb == Verb::kDelete, WallMillis()});
+    };
   }
   if (request.txn_number) {
     if (!request.in_transaction &&
@@ -229,13 +209,20 @@ void AddWriteErrors(bson::Builder& reply, const Results& results) {
   const size_t bare_bytes = std::ranges::count_if(results, failed) * write::kBareWriteErrorBytes;
   if (bare_bytes == 0) return;
   const size_t begin = reply.OpenArray("writeErrors").size();
-  const bool has_room = begin + bare_bytes + kMaxErrorTextBytes <= write::kMaxResultBytes;
-  const size_t full = begin + (has_room ? write::kMaxWriteErrorBytes : write::kBareWriteErrorBytes);
+  bool is_first = true;
+  const auto left_of = [&](size_t limit) { return limit - std::min(begin + bare_bytes, limit); };
+  // Errors alone do not take a reply past the size of a document, but upserted _ids may.
+  size_t room = std::max(left_of(write::kMaxWriteErrorBytes),
+                         std::min(kLeastErrorRoom, left_of(write::kMaxResultBytes)));
   for (int32_t i = 0; i < std::ssize(results); ++i) {
     const std::optional<Error>& error = results[i].error;
     if (!error) continue;
     reply.PushOpen().Add("index", i);
-    const bool whole = reply.size() < full && (has_room || error->details().empty());
+    const size_t bytes = std::strlen(error->what()) + error->details().size();
+    // Even a full reply has room for one short message, which says why it is full.
+    const bool whole =
+        bytes <= room || (std::exchange(is_first, false) && error->details().empty());
+    room -= std::min(room, bytes);
     AddError(reply, whole ? *error : Error(error->code(), ""));
     reply.Close();
   }

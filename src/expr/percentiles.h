@@ -25,7 +25,7 @@ int64_t PercentileIndex(double fraction, int64_t count);
 
 class Percentiles {
  public:
-  static constexpr size_t kMaxBuckets = 16'384;
+  static constexpr size_t kMaxBuckets = 32'768;
 
   void Add(double value);
   void Merge(const Percentiles& other);

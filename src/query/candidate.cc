@@ -254,8 +254,8 @@ void LeaveOutValueless(size_t field, Candidate& out) {
 void FitDistinct(const Goal& goal, Candidate& out) {
   const std::string_view path = goal.distinct_path;
   if (!goal.sort.empty() && (!out.ordered || out.merged_fields != 0)) return;
-  // It skips values that the index takes for equal.
-  if (out.table.collator() != nullptr && out.table.collator() != goal.collator) return;
+  // It would skip the other spellings of a string, of which one may be the preferred.
+  if (out.table.collator() != nullptr) return;
   const bool by_element = goal.distinct_elements && goal.conjuncts.empty() &&
                           out.table.index() != nullptr && !out.table.index()->generator->dotted();
   for (size_t i = 0; i < out.table.fields().size(); ++i) {

@@ -172,11 +172,14 @@ Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::strin
     goal_.distinct_elements = !distinct_path.empty();
   }
   candidates_ = ListCandidates(goal_, query.hint);
-  const auto joins = [&](const Candidate& each) { return NarrowsAny(each, query.join_paths); };
-  if (goal_.ties == Ties::kRepeatable && !query.join_paths.empty() &&
-      std::ranges::none_of(candidates_, joins)) {
+  if (goal_.ties == Ties::kRepeatable && !query.join_paths.empty() && !Execution::HasJoinIndex()) {
     goal_.ties = Ties::kStored;
   }
+}
+
+bool Execution::HasJoinIndex() const {
+  return std::ranges::any_of(
+      candidates_, [&](const Candidate& each) { return NarrowsAny(each, query_.join_paths); });
 }
 
 int64_t WantedBy(const Query& query) {

@@ -31,6 +31,7 @@ class Execution : public Plan {
   const Stats& stats() const override { return shared_.stats; }
   std::string Summary() const override;
   bool IsNaturalScan() const override;
+  bool HasJoinIndex() const override;
 
   // Before it runs. Null if there is a choice.
   const Candidate* SoleCandidate() const {

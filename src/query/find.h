@@ -57,6 +57,9 @@ struct Query {
   const collation::Collator* collator = nullptr;
 };
 
+// As `join_paths`, it asks for the stored order whatever indexes there are.
+inline const std::string kNoJoinPath[] = {""};
+
 struct Stats {
   int64_t returned = 0;
   int64_t keys_examined = 0;
@@ -76,6 +79,8 @@ class Plan : public Stream {
   virtual std::string Summary() const = 0;
   // Whether it has begun to read the whole collection, and leaves ties in stored order.
   virtual bool IsNaturalScan() const { return false; }
+  // Whether an index narrows one of the query's `join_paths`, and so may give it another order.
+  virtual bool HasJoinIndex() const { return false; }
 };
 
 // A collection that does not exist has no documents. Throws for a bad sort or hint.

@@ -1,6 +1,7 @@
 #include "query/text_plan.h"
 
 #include "bson/builder.h"
+#include "bson/record.h"
 #include "expr/field_picker.h"
 #include "expr/text_score.h"
 #include "query/explain.h"
@@ -83,6 +84,8 @@ class TextPlan : public Plan {
         const std::optional<bson::View> next = sorter_->Next(op);
         if (!next) return false;
         sorted_ = *next;
+        if (const bson::Element failure = Field(sorted_, "f"); !failure.value.missing())
+          throw filter::Undecided(bson::record::Get<Error>(failure));
       } else if (!source_->Advance(op, [](double) { return false; })) {
         return false;
       }
@@ -93,7 +96,8 @@ class TextPlan : public Plan {
   }
 
   // The sorter holds {s: score, d: document or its key}. The best few by score are found in the
-  // index alone: no document is read once its score is too low.
+  // index alone: no document is read once its score is too low. One on which the filter fails
+  // has the error in `f`, which counts only if the reader gets that far.
   void Sort(Operation& op) {
     const int64_t wanted = WantedBy(query_);
     const bool score_first = order_.view().front().name == expr::kScoreField;
@@ -113,6 +117,7 @@ class TextPlan : public Plan {
     const auto is_too_low = [&](double score) {
       return score_first && sorter.Excludes(begin_key(score));
     };
+    source_->YieldFailures();
     while (source_->Advance(op, is_too_low)) {
       const double score = source_->score();
       begin_key(score);
@@ -124,6 +129,7 @@ class TextPlan : public Plan {
       picked.clear();
       bson::Builder builder(std::move(item));
       builder.Add("s", score);
+      bson::record::Put(builder, "f", source_->failure());
       refetches && !source_->doc_key().empty()
           ? builder.Add("d", bson::Binary{source_->doc_key()})
           : builder.Add("d", picker.Append(source_->Current(op), picked));

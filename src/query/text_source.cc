@@ -53,8 +53,17 @@ TextSource::TextSource(std::shared_ptr<const store::Snapshot> snapshot, std::str
     postings_.emplace(*collection_, *ready_, prefixes_, match_.search(), stats_);
     return;
   }
+  OpenScan(&match_.filter());
+}
+
+void TextSource::OpenScan(const filter::Filter* filter) {
   static const bson::Document natural = bson::Builder().Add("$natural", 1).Finish();
-  scan_.emplace(snapshot_, ns, Query{.filter = &match_.filter(), .sort = natural});
+  scan_.emplace(snapshot_, collection_->definition().ns, Query{.filter = filter, .sort = natural});
+}
+
+void TextSource::YieldFailures() {
+  yields_failures_ = HasExpression(query_.filter->root());
+  if (yields_failures_ && scan_) OpenScan(nullptr);
 }
 
 void TextSource::CheckIndexHasAllMatches() const {
@@ -132,24 +141,42 @@ bool TextSource::Advance(Operation& op, absl::FunctionRef<bool(double)> is_too_l
     while (postings_ && postings_->Advance(op)) {
       document_.reset();
       score_ = postings_->score();
-      if (!is_too_low(score_) && Passes(op)) return true;
+      if (!is_too_low(score_) && IsYielded([&] { return Passes(op); })) return true;
     }
     while (Scan(op)) {
       score_ = match_.Score(*document_);
-      if (score_ != 0 && (MatchesNothing(without_text_) || Matches(place_.beside, *document_)))
-        return true;
+      const bool is_tested = !yields_failures_ && MatchesNothing(without_text_);
+      if (score_ != 0 && (is_tested || PassesBesideText())) return true;
     }
     past_text_ = true;
     postings_.reset();
     score_ = 0;
-    if (!MatchesNothing(without_text_)) {
+    if (MatchesNothing(without_text_)) return false;
+    if (yields_failures_) {
+      OpenScan(nullptr);
+    } else {
       scan_.emplace(snapshot_, collection_->definition().ns, OtherBranches());
     }
   }
   while (Scan(op)) {
-    if (!match_.search().Matches(*document_) || !Matches(place_.beside, *document_)) return true;
+    if (match_.search().Matches(*document_) && PassesBesideText()) continue;
+    if (!yields_failures_ || IsYielded([&] { return without_text_.Matches(*document_); }))
+      return true;
   }
   return false;
+}
+
+bool TextSource::IsYielded(absl::FunctionRef<bool()> matches) try {
+  failure_.reset();
+  return matches();
+} catch (const filter::Undecided& error) {
+  if (!yields_failures_) throw;
+  failure_ = error;
+  return true;
+}
+
+bool TextSource::PassesBesideText() {
+  return IsYielded([&] { return Matches(place_.beside, *document_); });
 }
 
 bool TextSource::Passes(Operation& op) {

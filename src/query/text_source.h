@@ -20,11 +20,14 @@ class TextSource {
   TextSource(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
              const Query& query, Stats& stats);
 
+  // From now on it also yields each document on which the filter fails, and `failure` tells so.
+  void YieldFailures();
   // False at the end. It may pass over a document whose score `is_too_low`.
   bool Advance(Operation& op, absl::FunctionRef<bool(double)> is_too_low);
-  // These three last until the next Advance.
+  // These four last until the next Advance.
   bson::View Current(Operation& op);
   double score() const { return score_; }  // 0 if only another branch of a $or matches
+  const std::optional<Error>& failure() const { return failure_; }
   // Empty unless the document came from the index.
   std::string_view doc_key() const { return postings_ ? postings_->doc_key() : ""; }
 
@@ -38,6 +41,9 @@ class TextSource {
   void BindPrefix();
   void PlaceConditions();
   bool Passes(Operation& op);
+  bool IsYielded(absl::FunctionRef<bool()> matches);
+  bool PassesBesideText();
+  void OpenScan(const filter::Filter* filter);
   bool Scan(Operation& op);
   Query OtherBranches() const;
 
@@ -60,6 +66,8 @@ class TextSource {
 
   std::optional<Postings> postings_;
   std::optional<Execution> scan_;
+  bool yields_failures_ = false;  // Then `scan_` has no filter.
+  std::optional<Error> failure_;
   bool past_text_ = false;
   std::optional<store::Record> record_;
   std::optional<bson::View> document_;

@@ -48,7 +48,7 @@ struct Statement {
 inline constexpr std::string_view kRunAsJob = "runAsJob";
 
 // Past this much, a request's write errors carry only their codes.
-inline constexpr size_t kMaxWriteErrorBytes = 1 << 20;
+inline constexpr size_t kMaxWriteErrorBytes = 16 << 20;
 
 // Of a reply's upserted _ids and write errors. No driver takes a message of over 48 MB.
 inline constexpr size_t kMaxResultBytes = 48'000'000 - (64 << 10);
@@ -66,6 +66,8 @@ struct Retry {
   // Whether only the transaction's commit reports a conflict. A program whose other branches go on
   // after a statement has failed would send their writes outside the transaction, or in the next.
   bool defers_conflicts = false;
+  // Without locks it waits for no other transaction, which then conflicts as with a plain write.
+  bool takes_locks = true;
 };
 
 // Whether another write has the request's txnNumber, as far as this member's connections tell.

@@ -25,8 +25,6 @@ constexpr int64_t kLimitedBatchesPerSecond = 20;
 constexpr int64_t kResumesBeforeHold = 3;
 constexpr auto kHoldPerResume = std::chrono::seconds(5);
 constexpr auto kLongestHold = std::chrono::seconds(60);
-// The job's first entry holds its definition and the greatest _id, beside a few small fields.
-constexpr size_t kMaxDefinitionBytes = replica::kMaxPayloadBytes - (1 << 20);
 
 // The filter is not run on a document that has been changed, on which it might fail. An expression
 // compares _ids of different types, and leaves the planner the filter's own indexes.
@@ -68,7 +66,8 @@ const catalog::Collection& Find(const store::Snapshot& snapshot, catalog::Collec
 }  // namespace
 
 StatementJob::StatementJob(Services& services, Term term, StatementDefinition definition,
-                           StatementProgress progress, std::shared_ptr<const Caller> caller)
+                           StatementProgress progress, std::shared_ptr<const Caller> caller,
+                           std::unique_ptr<MergeTurns::Turn> turn)
     : services_(services),
       term_(term),
       definition_(std::move(definition)),
@@ -77,8 +76,14 @@ StatementJob::StatementJob(Services& services, Term term, StatementDefinition de
       progress_(std::move(progress)),
       resuming_(progress_.id != 0),
       id_(progress_.id),
+      turn_(std::move(turn)),
       batch_limit_(kBatchDocuments),
-      pacer_(services.small_requests) {}
+      pacer_(services.small_requests) {
+  if (!progress_.merge) return;
+  merge_.emplace(services_, definition_);
+  turn_->set_paused(progress_.paused);
+  operation_.MarkRefusable();
+}
 
 void StatementJob::Start(Ended ended) {
   ended_ = std::move(ended);
@@ -107,6 +112,8 @@ void StatementJob::End(const std::optional<Error>& error, const StatementProgres
   refusal_ = error.value_or(Error(Code::kIllegalOperation, fmt::format("job {} has ended", id())));
   const auto controls = std::exchange(controls_, {});
   lock.unlock();
+  DropPlan();
+  turn_.reset();
   for (const auto& [control, done] : controls) done(refusal_);
   ended_(error, progress, position);
 }
@@ -158,7 +165,7 @@ void StatementJob::RunAfter(Clock::duration pause) {
 
 void StatementJob::NoteWait(std::string_view reason) {
   if (Clock::now() < logged_at_ + kLongWait) return;
-  if (Clock::now() >= keeps_plan_until_) DropPlan();
+  if (plan_ && Clock::now() >= keeps_plan_until_) DropPlan();
   const std::lock_guard lock(mutex_);
   note_ = reason;
 }
@@ -171,6 +178,7 @@ std::string StatementJob::note() {
 void StatementJob::DropPlan() {
   plan_.reset();
   planned_at_.reset();
+  if (merge_) merge_->Drop();
 }
 
 // Each new plan also takes in what was inserted meanwhile, with which a limited job might never
@@ -188,7 +196,9 @@ void StatementJob::AwaitTurn() {
     DropPlan();
     throw Wait{0, "the job is paused"};
   }
-  if (progress_.id != 0 && services_.RefusalOf(definition_.verb))
+  if (progress_.id != 0 && turn_ && !turn_->HasCome())
+    throw Wait{0, "waiting for an earlier $merge into its collection"};
+  if (progress_.id != 0 && !progress_.IsSaving() && services_.RefusalOf(definition_.verb))
     throw Wait{0, "waiting for disk space"};
   if (Clock::now() < held_until_)
     throw Wait{0, "held, since several leaders made no progress with it"};
@@ -202,7 +212,10 @@ std::optional<Error> StatementJob::Attempt(const std::function<void()>& work) {
       operation_.Check();
       work();
     });
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    // A $merge that has changed nothing yet gives back its space and its memory, and fails.
+    if (progress_.IsSaving() && (IsOverload(error) || error.code() == Code::kOutOfDiskSpace))
+      return error;
     const std::lock_guard lock(mutex_);
     if (!stop_) throw;
     return stop_;
@@ -224,10 +237,7 @@ void StatementJob::Step() {
   std::optional<Error> error = Attempt([&] {
     if (plan_ && ShouldYieldSnapshot()) DropPlan();
     AwaitTurn();
-    if (!plan_) Plan();
-    while (walk_->wants_more() && walk_->ahead().size() < kBatchDocuments) {
-      walk_->Offer(plan_->Next(operation_));
-    }
+    Prepare();
   });
   StatementProgress next = progress_;
   const std::string ns = next.ns;
@@ -240,17 +250,19 @@ void StatementJob::Step() {
   }
   const auto visited = static_cast<size_t>(next.visited - progress_.visited);
   if (visited > 0) {
-    next.range = walk_->After(visited);
+    if (walk_) next.range = walk_->After(visited);
     next.resumes_in_vain = 0;
   }
-  if (error || walk_->EndsAfter(visited)) {
+  if (error || (merge_ ? next.merge->IsDone() : walk_->EndsAfter(visited))) {
     next.finished_ms = WallMillis();
     next.error = std::move(error);
   }
   if (next.id == 0 && next.finished_ms) {
     progress_ = std::move(next);
-  } else if (Log(draft, std::move(next)) && visited > 0) {
-    walk_->Advance(visited);
+  } else if (Log(draft, std::move(next))) {
+    if (merge_) merge_->NoteLogged();
+    if (visited == 0) return;
+    if (walk_) walk_->Advance(visited);
     if (const int64_t rate = progress_.docs_per_second; rate > 0) {
       held_until_ = std::max(held_until_, Clock::now() - kRateCredit) +
                     Clock::duration(std::chrono::seconds(visited)) / rate;
@@ -270,6 +282,7 @@ bool StatementJob::LogControl() {
   next.docs_per_second = control.docs_per_second.value_or(next.docs_per_second);
   Draft draft(services_.sequencer, term_, "");
   if (!Log(draft, std::move(next))) return true;
+  if (turn_) turn_->set_paused(progress_.paused);
   lock.lock();
   controls_.pop_front();
   lock.unlock();
@@ -297,6 +310,17 @@ void StatementJob::LogResume() {
   throw Wait{position_, "the resume is committing"};
 }
 
+void StatementJob::Prepare() {
+  if (merge_) {
+    if (progress_.id != 0) merge_->Prepare(progress_, operation_);
+    return;
+  }
+  if (!plan_) Plan();
+  while (walk_->wants_more() && walk_->ahead().size() < kBatchDocuments) {
+    walk_->Offer(plan_->Next(operation_));
+  }
+}
+
 void StatementJob::Plan() {
   static const bson::Document by_id = bson::Builder().Add("hint", "_id_").Finish();
   const Clock::time_point began = Clock::now();
@@ -316,11 +340,7 @@ void StatementJob::Plan() {
     if (const auto document = greatest->Next(operation_)) {
       progress_.range.last = bson::Builder().Add("_id", (*document)["_id"]).Finish();
     }
-    if (definition_.bytes() + progress_.range.last.bytes().size() > kMaxDefinitionBytes) {
-      Fail(Code::kBSONObjectTooLarge,
-           "a statement that runs as a job may take {} MiB, with the values of its variables",
-           kMaxDefinitionBytes >> 20);
-    }
+    CheckSize(definition_, progress_.range.last.bytes().size());
   }
   planned_at_ = snapshot;
   if (avoids_sort_) query.hint = by_id["hint"];
@@ -352,6 +372,7 @@ void StatementJob::Visit(Draft& draft, StatementProgress& next) {
   if (next.docs_per_second > 0) {
     limit = std::clamp<size_t>(next.docs_per_second / kLimitedBatchesPerSecond, 1, limit);
   }
+  if (merge_) return merge_->Stage(draft, next, limit, pacer_.EntryWeight());
   for (const bson::Document& id : walk_->ahead() | std::views::take(limit)) {
     if (draft.weight() >= pacer_.EntryWeight()) return;
     const std::string id_key = bson::Key(id["_id"]);
@@ -373,7 +394,7 @@ bool StatementJob::Log(Draft& draft, StatementProgress next) {
   }
   next.id == 0 ? StageStart(draft, definition_, next) : StageProgress(draft, next);
   id_ = next.id;  // Before anyone can see it in the store.
-  const size_t weight = draft.weight();
+  const size_t weight = progress_.IsSaving() ? draft.LoggedBytes() : draft.weight();
   const Sequenced sequenced = draft.Submit();
   if (sequenced.verdict != Verdict::kAccepted) {
     id_ = progress_.id;

@@ -2,6 +2,8 @@
 // documents at a snapshot, and checks each again when its turn comes. That snapshot keeps every
 // replaced document on disk, so it takes a new one after a long wait, or when the space is wanted.
 //
+// A $merge runs here too, at its turn, with a MergeRun in place of that plan.
+//
 // Invariant: each entry holds the progress that its documents make, so no failure repeats or skips
 // a document. Only an error of the statement's own, or Stop, ends it early: after anything else it
 // goes on, here or on the next leader.
@@ -15,6 +17,8 @@
 #include "catalog/change.h"
 #include "query/find.h"
 #include "write/action.h"
+#include "write/merge_run.h"
+#include "write/merge_turns.h"
 #include "write/statement_record.h"
 
 namespace underway::write {
@@ -28,9 +32,11 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   using Ended = std::function<void(const std::optional<Error>& error,
                                    const StatementProgress& progress, Position position)>;
 
-  // A `progress` without an id is yet to start, which needs its caller's rights.
+  // A `progress` without an id is yet to start, which needs its caller's rights. A $merge needs a
+  // `turn`.
   StatementJob(Services& services, Term term, StatementDefinition definition,
-               StatementProgress progress, std::shared_ptr<const Caller> caller = nullptr);
+               StatementProgress progress, std::shared_ptr<const Caller> caller = nullptr,
+               std::unique_ptr<MergeTurns::Turn> turn = nullptr);
 
   // `ended` runs once, on any thread.
   void Start(Ended ended);
@@ -64,6 +70,7 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   bool LogControl();
   void End(const std::optional<Error>& error, const StatementProgress& progress, Position position);
   void Plan();
+  void Prepare();
   void Visit(Draft& draft, StatementProgress& next);
   bool IsAsPlanned(std::string_view id_key, bson::View document) const;
   std::optional<Error> Attempt(const std::function<void()>& work);
@@ -94,6 +101,8 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   Clock::time_point keeps_plan_until_;
   bool avoids_sort_ = false;  // One has found no room on the disk.
   std::optional<effect::IdWalk> walk_;
+  std::optional<MergeRun> merge_;
+  std::unique_ptr<MergeTurns::Turn> turn_;
   size_t batch_limit_;  // It halves at a conflict, so that hot documents pass.
   Pacer pacer_;
 

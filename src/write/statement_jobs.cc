@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/coding.h"
 #include "base/logging.h"
 #include "bson/builder.h"
 #include "write/services.h"
@@ -61,6 +62,32 @@ void StatementJobs::Start(Term term, catalog::CollectionId collection, const Req
                         .started_ms = WallMillis(),
                         .docs_per_second = request.docs_per_second},
       request.caller);
+  Run(job, client, std::move(done));
+}
+
+void StatementJobs::StartMerge(Term term, const catalog::Collection& target,
+                               StatementDefinition definition, std::shared_ptr<const Caller> caller,
+                               const Operation& client, std::function<void(Outcome)> done) {
+  StatementProgress progress{
+      .ns = target.ns,
+      .collection = target.id,
+      .digest = Checksum(definition.merge.stages.bytes(), Checksum(definition.merge.from)),
+      .merge = MergeProgress(),
+      .started_ms = WallMillis()};
+  Run(std::make_shared<StatementJob>(services_, term, std::move(definition), std::move(progress),
+                                     std::move(caller), TakeMergeTurn(term, target.ns)),
+      client, std::move(done));
+}
+
+std::unique_ptr<MergeTurns::Turn> StatementJobs::TakeMergeTurn(Term term, const std::string& ns) {
+  Resume(term);
+  const std::shared_ptr<const store::Snapshot> snapshot = services_.store.Current();
+  const catalog::Collection* target = snapshot->catalog().Find(ns);
+  return merge_turns_.Take(ns, target != nullptr ? target->id : 0);
+}
+
+void StatementJobs::Run(const std::shared_ptr<StatementJob>& job, const Operation& client,
+                        std::function<void(Outcome)> done) {
   std::unique_lock lock(mutex_);
   const auto entry = entries_.insert(entries_.end(), {job, &client});
   lock.unlock();
@@ -162,12 +189,16 @@ void StatementJobs::Resume(Term term) {
     if (resumed_ == term || services_.replica.WritableTerm() != term) return;
     const std::shared_ptr<const store::Snapshot> snapshot = services_.store.Current();
     Entries found;
-    for (StatementProgress& progress : ListStatements(*snapshot)) {
+    std::vector<StatementProgress> statements = ListStatements(*snapshot);
+    // A $merge that has begun to write keeps its turn.
+    std::ranges::stable_partition(statements, std::not_fn(&StatementProgress::IsSaving));
+    for (StatementProgress& progress : statements) {
       if (progress.finished_ms || Find(term, progress.id) != entries_.end()) continue;
       LogInfo("job {}: resuming a statement on {}", progress.id, progress.ns);
       StatementDefinition definition = ReadDefinition(*snapshot, progress.id);
-      found.push_back({std::make_shared<StatementJob>(services_, term, std::move(definition),
-                                                      std::move(progress))});
+      auto turn = progress.merge ? merge_turns_.Take(progress.ns, progress.collection) : nullptr;
+      found.push_back({std::make_shared<StatementJob>(
+          services_, term, std::move(definition), std::move(progress), nullptr, std::move(turn))});
       resumed.push_back(std::prev(found.end()));
     }
     entries_.splice(entries_.end(), found);

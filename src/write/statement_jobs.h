@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "base/operation.h"
 #include "catalog/change.h"
+#include "write/merge_turns.h"
 #include "write/request.h"
 
 namespace underway::expr {
@@ -23,6 +24,7 @@ namespace underway::write {
 struct Basis;
 struct Services;
 class StatementJob;
+struct StatementDefinition;
 struct StatementProgress;
 
 class StatementJobs {
@@ -34,6 +36,13 @@ class StatementJobs {
   void Start(Term term, catalog::CollectionId collection, const Request& request, size_t number,
              const expr::Variables& variables, const Operation& client,
              std::function<void(Outcome)> done);
+
+  // The same for a $merge, which its own turn may keep waiting.
+  void StartMerge(Term term, const catalog::Collection& target, StatementDefinition definition,
+                  std::shared_ptr<const Caller> caller, const Operation& client,
+                  std::function<void(Outcome)> done);
+  // For a $merge that is no job. It comes after those that earlier leaders have left.
+  std::unique_ptr<MergeTurns::Turn> TakeMergeTurn(Term term, const std::string& ns);
 
   // Throws Wait while the same statement, from an earlier leader, is being finished. Its client
   // takes it to have failed, and what it writes after a repeat must not be changed again.
@@ -64,6 +73,8 @@ class StatementJobs {
   };
   using Entries = std::list<Entry>;
 
+  void Run(const std::shared_ptr<StatementJob>& job, const Operation& client,
+           std::function<void(Outcome)> done);
   void Resume(Term term);
   void Remove(Entries::iterator entry, const std::optional<Error>& error,
               const StatementProgress& progress);
@@ -71,6 +82,7 @@ class StatementJobs {
   Error NotRunning(Term term, int64_t id) const;
 
   Services& services_;
+  MergeTurns merge_turns_;
   std::mutex mutex_;
   Entries entries_;
   Term resumed_ = 0;  // The term whose unfinished statements are all in `entries_`.

@@ -7,6 +7,7 @@
 #include "base/coding.h"
 #include "bson/record.h"
 #include "collation/spec.h"
+#include "replica/replica.h"
 #include "write/sessions.h"
 
 namespace underway::write {
@@ -21,6 +22,23 @@ void Fields(StatementDefinition& d, auto&& field) {
   field("now", d.now_millis);
   field("bypassesValidator", d.bypasses_validator);
   collation::RecordField(d.collator, field);
+  // Flat, so that a pipeline lies no deeper here than in its command.
+  field("from", d.merge.from);
+  field("stages", d.merge.stages);
+  field("maySpill", d.merge.may_spill);
+  field("on", d.merge.on);
+  field("namesOn", d.merge.names_on);
+  field("whenMatched", d.merge.when_matched);
+  field("whenNotMatched", d.merge.when_not_matched);
+  field("pipeline", d.merge.pipeline);
+  field("pipelineLet", d.merge.let);
+}
+
+void Fields(MergeProgress& p, auto&& field) {
+  field("isSaved", p.is_saved);
+  field("firstChunk", p.first_chunk);
+  field("endChunk", p.end_chunk);
+  field("offset", p.offset);
 }
 
 void Fields(StatementProgress& p, auto&& field) {
@@ -31,6 +49,7 @@ void Fields(StatementProgress& p, auto&& field) {
   field("digest", p.digest);
   field("through", p.range.through);
   field("last", p.range.last);
+  field("merge", p.merge);
   field("total", p.total);
   field("visited", p.visited);
   field("matched", p.matched);
@@ -52,12 +71,20 @@ namespace {
 constexpr int32_t kVersion = 1;
 constexpr std::string_view kDefinitionTag = "\xff\xffsd";
 constexpr std::string_view kProgressTag = "\xff\xffsp";
+constexpr std::string_view kChunkTag = "\xff\xffsr";
 // A session's key is longer: it begins with a UUID, which may begin with anything.
 constexpr size_t kKeyBytes = kProgressTag.size() + sizeof(int64_t);
 
 std::string KeyOf(std::string_view tag, int64_t id) {
   std::string key(tag);
   PutFixed(key, id);
+  return key;
+}
+
+// This too is shorter than a session's key.
+std::string ChunkKey(int64_t id, uint32_t chunk) {
+  std::string key = KeyOf(kChunkTag, id);
+  PutFixed(key, __builtin_bswap32(chunk));
   return key;
 }
 
@@ -138,7 +165,16 @@ Statement StatementDefinition::ToStatement() const {
 
 size_t StatementDefinition::bytes() const {
   return filter.bytes().size() + update.bytes().size() + array_filters.bytes().size() +
-         hint.bytes().size() + let.bytes().size();
+         hint.bytes().size() + let.bytes().size() + merge.stages.bytes().size() +
+         merge.pipeline.bytes().size() + merge.let.bytes().size();
+}
+
+void CheckSize(const StatementDefinition& definition, size_t more) {
+  constexpr size_t kMaxBytes = replica::kMaxPayloadBytes - (1 << 20);  // Less a few small fields.
+  if (definition.bytes() + more <= kMaxBytes) return;
+  Fail(Code::kBSONObjectTooLarge,
+       "a statement that runs as a job may take {} MiB, with the values of its variables",
+       kMaxBytes >> 20);
 }
 
 uint64_t StatementDigest(const Statement& statement, bson::View let) {
@@ -167,6 +203,7 @@ void StageProgress(Draft& draft, StatementProgress progress) {
   if (progress.finished_ms) {
     draft.StageSession(KeyOf(kDefinitionTag, progress.id), "");
     progress.range = {};
+    if (progress.merge) ForgetChunks(draft, progress, progress.merge->end_chunk);
   }
   auto [key, value] = ProgressRecord(progress);
   draft.StageSession(std::move(key), std::move(value));
@@ -175,6 +212,24 @@ void StageProgress(Draft& draft, StatementProgress progress) {
 std::pair<std::string, std::string> ProgressRecord(const StatementProgress& progress) {
   return {KeyOf(kProgressTag, progress.id),
           MakeRecord(kNeverExpires, bson::EncodeRecord(progress, kVersion).bytes())};
+}
+
+void StageChunk(Draft& draft, StatementProgress& progress, std::string_view results) {
+  draft.StageSession(ChunkKey(progress.id, progress.merge->end_chunk++),
+                     MakeRecord(kNeverExpires, results));
+}
+
+void ForgetChunks(Draft& draft, StatementProgress& progress, uint32_t before) {
+  MergeProgress& merge = *progress.merge;
+  while (merge.first_chunk < before)
+    draft.StageSession(ChunkKey(progress.id, merge.first_chunk++), "");
+  merge.offset = 0;
+}
+
+std::string ReadFirstChunk(Draft& draft, const StatementProgress& progress) {
+  const auto record = draft.GetSession(ChunkKey(progress.id, progress.merge->first_chunk));
+  if (!record) Fail(Code::kDataCorruptionDetected, "job {} has lost its results", progress.id);
+  return std::string(BodyOfRecord(*record));
 }
 
 StatementDefinition ReadDefinition(const store::Snapshot& snapshot, int64_t id) {
@@ -203,9 +258,13 @@ bson::Document DescribeStatement(const StatementProgress& progress, std::string_
   const int64_t total = done ? progress.visited : std::max(progress.total, progress.visited);
   const double share = static_cast<double>(progress.visited) / std::max<double>(total, 1);
   bson::Builder out;
-  out.Add("id", progress.id).Add("kind", progress.verb == Verb::kDelete ? "delete" : "update");
+  out.Add("id", progress.id);
+  out.Add("kind", progress.merge ? "merge" : progress.verb == Verb::kDelete ? "delete" : "update");
   out.Add("ns", progress.ns).Add("started", bson::Date{progress.started_ms});
-  out.Add("phase", done ? "done" : progress.error ? "aborted" : "write");
+  out.Add("phase", done                  ? "done"
+                   : progress.error      ? "aborted"
+                   : progress.IsSaving() ? "scan"
+                                         : "write");
   out.Add("docsDone", progress.visited).Add("docsTotal", total);
   out.Add("percent", done ? 100.0 : 100 * share);
   out.Add("docsMatched", progress.matched).Add("docsChanged", progress.changed());

@@ -12,6 +12,7 @@
 
 #include "effect/id_walk.h"
 #include "write/draft.h"
+#include "write/merge_rule.h"
 #include "write/request.h"
 
 namespace underway::write {
@@ -21,7 +22,7 @@ inline constexpr int64_t kFirstStatementJob = 1'000'000'000;
 // A client learns from the list whether its statement ran, so time alone removes none.
 inline constexpr size_t kKeptStatements = 1000;
 
-// A multi statement that owns its bytes, and means the same on any member at any time.
+// A multi statement or a $merge that owns its bytes, and means the same on any member at any time.
 struct StatementDefinition {
   StatementDefinition() = default;
   StatementDefinition(Verb verb, const Statement& statement, bson::View let,
@@ -40,6 +41,17 @@ struct StatementDefinition {
   int64_t now_millis = 0;
   bool bypasses_validator = false;
   const collation::Collator* collator = nullptr;
+  MergeDefinition merge;  // Of a $merge, which has no filter and no update.
+};
+
+// A $merge keeps its results in numbered chunks, which are session records too.
+struct MergeProgress {
+  bool IsDone() const { return is_saved && first_chunk == end_chunk; }
+
+  bool is_saved = false;  // The chunks have all results that are yet to be merged.
+  uint32_t first_chunk = 0;
+  uint32_t end_chunk = 0;
+  size_t offset = 0;  // Of the next result, in the first chunk.
 };
 
 struct StatementProgress {
@@ -49,7 +61,8 @@ struct StatementProgress {
   catalog::CollectionId collection = 0;
   uint64_t digest = 0;  // See StatementDigest.
   effect::IdRange range;
-  int64_t total = 0;  // The documents that matched at the start.
+  std::optional<MergeProgress> merge;  // In place of `range`. It needs set version 8.
+  int64_t total = 0;  // The documents that matched at the start, or the results of a $merge.
   int64_t visited = 0;
   int64_t matched = 0;
   int64_t modified = 0;
@@ -64,8 +77,12 @@ struct StatementProgress {
   bool restored = false;        // It is paused because its set was restored from a backup.
   int64_t docs_per_second = 0;  // 0 is unlimited.
 
+  bool IsSaving() const { return merge && !merge->is_saved; }
   int64_t changed() const { return verb == Verb::kDelete ? matched : modified; }
 };
+
+// Throws unless a job's first entry can hold the definition, and `more` bytes.
+void CheckSize(const StatementDefinition& definition, size_t more = 0);
 
 // Equal for a statement that is sent again.
 uint64_t StatementDigest(const Statement& statement, bson::View let);
@@ -76,10 +93,15 @@ void StageStart(Draft& draft, const StatementDefinition& definition, StatementPr
 // The same for a statement that ends in `draft`. These are kept apart, so that they displace no
 // job.
 void StageAtomic(Draft& draft, StatementProgress progress, size_t kept = kKeptStatements);
-// A finished statement loses its definition and its range.
+// A finished statement loses its definition, its range and its chunks.
 void StageProgress(Draft& draft, StatementProgress progress);
 // The key and the value that StageProgress stores.
 std::pair<std::string, std::string> ProgressRecord(const StatementProgress& progress);
+
+// These change `progress` to match, and leave staging it to the caller.
+void StageChunk(Draft& draft, StatementProgress& progress, std::string_view results);
+void ForgetChunks(Draft& draft, StatementProgress& progress, uint32_t before);
+std::string ReadFirstChunk(Draft& draft, const StatementProgress& progress);
 
 // Of a statement that is known to be running.
 StatementDefinition ReadDefinition(const store::Snapshot& snapshot, int64_t id);

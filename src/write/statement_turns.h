@@ -28,6 +28,7 @@ class StatementTurns {
     std::string ns;
     bool deletes = false;
     int64_t started_ms = 0;
+    bool merges = false;
   };
 
   // A request is listed from its arrival, since its digests may have to wait for the pool.

@@ -338,6 +338,7 @@ void Transactions::Lock(const TaskPtr& task, const std::string& slot) {
   Session& session = *task->session;
   const Guard guard(*this);
   if (session.state == Session::State::kEnded) throw NoSuchTransaction(session.id);
+  if (!session.id.takes_locks) return;
   switch (locks_.Acquire(session.id.session, slot, Clock::now())) {
     case DocumentLocks::Result::kHeld:
       return;

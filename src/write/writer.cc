@@ -116,7 +116,7 @@ void Writer::NoteSmallRequest(Clock::time_point now) { services_->small_requests
 
 StatementJobs& Writer::statement_jobs() { return services_->statement_jobs; }
 
-const StatementTurns& Writer::statement_turns() const { return services_->statement_turns; }
+StatementTurns& Writer::statement_turns() { return services_->statement_turns; }
 
 Transactions& Writer::transactions() { return services_->transactions; }
 

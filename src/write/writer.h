@@ -67,7 +67,7 @@ class Writer {
   void NoteSmallRequest(Clock::time_point now);
 
   StatementJobs& statement_jobs();
-  const StatementTurns& statement_turns() const;
+  StatementTurns& statement_turns();
   Transactions& transactions();
   // Counts writes that wait elsewhere before they come here, as part of the backlog.
   void AddWaiting(int writes);

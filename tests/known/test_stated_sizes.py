@@ -1,7 +1,5 @@
 """Requests within the stated limits that are refused, or cost far more than their size."""
 
-from pathlib import Path
-
 from known_bugs import known_bug, outcome
 
 
@@ -31,21 +29,3 @@ def test_a_statement_of_105_mib_runs_with_images(make_set):
     for _ in range(11):
         db.c.insert_many({"pad": "x" * 10_000} for _ in range(1000))
     assert outcome(lambda: db.c.update_many({}, {"$inc": {"n": 1}}).modified_count) == 11_000
-
-
-@known_bug("KB1248", "a join with a view stores a document once for each element of its array")
-def test_a_join_with_a_small_view_writes_little(make_set):
-    members = make_set(1)
-    db = members.client.shop
-    db.payouts.insert_many({"invoices": list(range(n, 20_000, 20))} for n in range(20))  # 180 KB.
-    db.payouts.create_index("invoices")
-    db.command("create", "unsent", viewOn="payouts", pipeline=[{"$match": {"sent": None}}])
-    db.invoices.insert_many({"_id": n} for n in range(1000))
-
-    def written_mib():
-        return int(Path(f"/proc/{members.members[0].process.pid}/io").read_text().split()[3]) >> 20
-
-    before = written_mib()
-    join = {"from": "unsent", "localField": "_id", "foreignField": "invoices", "as": "in"}
-    list(db.invoices.aggregate([{"$lookup": join}, {"$project": {"n": {"$size": "$in"}}}]))
-    assert written_mib() - before < 100

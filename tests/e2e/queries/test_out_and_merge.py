@@ -19,7 +19,8 @@ def stored(collection, projection=None):
     return sorted(collection.find({}, projection), key=lambda each: repr(sorted(each.items())))
 
 
-def test_merge_answers_as_mongodb_does(db, make_set):
+@pytest.mark.parametrize("options", [{}, {"comment": "runAsJob"}])
+def test_merge_answers_as_mongodb_does(db, make_set, options):
     other = make_set(1, kind=MongoSet).client.db
     chance = random.Random(1)
     matched = [{"whenMatched": mode} for mode in ("merge", "replace", "keepExisting", "fail", ADD)]
@@ -38,7 +39,7 @@ def test_merge_answers_as_mongodb_does(db, make_set):
             each.t.create_index(["d.e", "k"], unique=True)
             each.t.insert_many({"_id": k, "k": k, "d": {"e": 0}, "n": 9, "x": 1} for k in range(3))
             try:
-                each.aggregate([{"$documents": results}, stage])
+                each.aggregate([{"$documents": results}, stage], **options)
                 outcomes.append(stored(each.t, {"_id": 0}))
             except OperationFailure as error:
                 outcomes.append(error.code)
@@ -62,6 +63,19 @@ def test_out_replaces_its_target_whole_and_keeps_its_definition(db):
     assert stored(db.t) == []
     assert (db.t.options(), db.t.index_information()) == definition
     assert sorted(db.list_collection_names()) == ["c", "t"]
+
+
+def test_out_keeps_an_index_that_is_prepared_to_become_unique(db):
+    db.c.insert_many({"_id": n, "k": n} for n in range(3))
+    db.t.create_index("k")
+    db.command("collMod", "t", index={"name": "k_1", "prepareUnique": True})
+    indexes = db.t.index_information()
+    with refused(11000):
+        db.c.aggregate([{"$set": {"k": 0}}, {"$out": "t"}])
+    db.c.aggregate([{"$out": "t"}])
+    assert (stored(db.t), db.t.index_information()) == (stored(db.c), indexes)
+    with refused(11000):
+        db.t.insert_one({"k": 0})
 
 
 def test_a_merge_is_atomic_or_refused_unless_it_asks_for_batches(db):
@@ -128,31 +142,6 @@ def test_an_out_that_is_cut_short_leaves_nothing(make_set, end):
     assert stored(db.t) == [{"_id": "old"}]
 
 
-@pytest.mark.parametrize("end", ["killOp", "kill", "stop"])
-def test_a_merge_in_batches_that_is_cut_short_keeps_its_batches_and_ends(make_set, end):
-    members = make_set(3)
-    db, admin = members.client.shop, members.client.admin
-    db.c.insert_many({"_id": n, "n": 1} for n in range(5000))
-    # The first two documents fill a batch, and the others take minutes.
-    slow = {"$sum": {"$range": ["$_id", 2_000_000]}}
-    fill = {"$set": {"x": {"$cond": [{"$lt": ["$_id", 2]}, "x" * 2**20, slow]}}}
-    pipeline = [fill, {"$merge": {"into": "t", "whenMatched": ADD}}]
-    running = {"currentOp": 1, "ns": "shop.c", "command.aggregate": "c"}
-    with ThreadPoolExecutor(1) as pool:
-        merge = pool.submit(db.c.aggregate, pipeline, comment="runAsJob")
-        wait_until(db.t.find_one)
-        (found,) = admin.command(running)["inprog"]
-        if end == "killOp":
-            admin.command("killOp", op=found["opid"])
-        else:
-            getattr(members.leader(), end)()
-        error = merge.exception()
-    assert isinstance(error, PyMongoError) and not error.has_error_label("NoWritesPerformed")
-    wait_until(lambda: not admin.command(running)["inprog"])
-    assert not admin.command("listJobs")["jobs"]
-    assert stored(db.t, ["n"]) == [{"_id": 0, "n": 1}, {"_id": 1, "n": 1}]
-
-
 def test_a_merge_that_fails_names_the_key_and_says_if_batches_stay(db):
     db.c.insert_many({"_id": n, "x": "x" * 2**20} for n in range(3))
     db.t.insert_one({"_id": 2})
@@ -175,21 +164,23 @@ def test_results_that_match_one_document_by_different_values_all_count(db, optio
     assert [each["n"] for each in db.t.find()] == [6] * 50
 
 
-def test_a_result_matches_what_the_earlier_ones_have_left(db):
+@pytest.mark.parametrize("options", [{}, {"comment": "runAsJob"}])
+def test_a_result_matches_what_the_earlier_ones_have_left(db, options):
     db.t.create_index("k", unique=True)
     db.t.insert_one({"k": 1, "n": 0})
     moves_on = [*ADD, {"$set": {"k": {"$add": ["$k", 1]}}}]
     results = [{"k": k, "n": 1} for k in (1, 2, 1, 7, 7, 8)]
     stage = {"$merge": {"into": "t", "on": "k", "whenMatched": moves_on}}
-    db.aggregate([{"$documents": results}, stage])
+    db.aggregate([{"$documents": results}, stage], **options)
     assert stored(db.t, {"_id": 0}) == [{"k": 1, "n": 1}, {"k": 3, "n": 2}, {"k": 9, "n": 3}]
 
 
-def test_a_result_takes_the_unique_key_that_an_earlier_one_has_freed(db):
+@pytest.mark.parametrize("options", [{}, {"comment": "runAsJob"}])
+def test_a_result_takes_the_unique_key_that_an_earlier_one_has_freed(db, options):
     db.t.create_index("u", unique=True)
     db.t.insert_many([{"_id": 1, "u": 1}, {"_id": 2, "u": 2}])
     results = [{"_id": 1, "u": 0}, {"_id": 2, "u": 1}, {"_id": 1, "u": 2}]
-    db.aggregate([{"$documents": results}, {"$merge": "t"}])
+    db.aggregate([{"$documents": results}, {"$merge": "t"}], **options)
     assert stored(db.t) == [{"_id": 1, "u": 2}, {"_id": 2, "u": 1}]
 
 
@@ -200,12 +191,13 @@ def test_unchanged_matches_do_not_count_against_a_merge(db):
     assert db.t.distinct("_id", {"n": 1}) == [199]
 
 
+@pytest.mark.parametrize("options", [{}, {"comment": "runAsJob"}])
 @pytest.mark.parametrize("mode", ["merge", ADD])
-def test_a_merge_changes_a_document_by_an_update(db, mode):
+def test_a_merge_changes_a_document_by_an_update(db, mode, options):
     db.t.insert_one({"_id": 1, "$schema": "v1", "n": 0})
     with db.t.watch() as stream:
         stage = {"$merge": {"into": "t", "whenMatched": mode}}
-        db.aggregate([{"$documents": [{"_id": 1, "n": 5}]}, stage])
+        db.aggregate([{"$documents": [{"_id": 1, "n": 5}]}, stage], **options)
         assert stream.next()["updateDescription"]["updatedFields"] == {"n": 5}
     assert stored(db.t) == [{"_id": 1, "$schema": "v1", "n": 5}]
 

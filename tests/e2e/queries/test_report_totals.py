@@ -1,6 +1,8 @@
 """Reports whose totals must equal the arithmetic, also where MongoDB's do not."""
 
 import calendar
+import math
+import random
 from datetime import datetime, timedelta
 
 import pytest
@@ -65,3 +67,57 @@ def test_a_union_keeps_the_scores_of_its_own_search(db):
     assert list(db.a.aggregate([*union, score])) == alone
     ranked = db.a.aggregate([*union, {"$sort": {"score": {"$meta": "textScore"}}}])
     assert list(ranked) == [{"_id": name, "t": texts[name]} for name in "cba"]
+
+
+def test_a_percentile_keeps_to_its_stated_error(db):
+    chance = random.Random(1)
+    amounts = sorted(round(10 ** chance.uniform(0, 6), 2) for _ in range(200_000))
+    db.c.insert_many({"n": amounts[n : n + 1000]} for n in range(0, len(amounts), 1000))
+    fractions = [n / 100 for n in range(1, 100)]
+    at = {"$percentile": {"input": "$n", "p": fractions, "method": "approximate"}}
+    [group] = db.c.aggregate([{"$unwind": "$n"}, {"$group": {"_id": None, "at": at}}])
+    exact = [amounts[math.ceil(p * len(amounts)) - 1] for p in fractions]
+    assert max(abs(got / want - 1) for got, want in zip(group["at"], exact, strict=True)) < 0.001
+
+
+def test_a_sample_may_be_empty(db):
+    db.c.insert_one({})
+    assert list(db.c.aggregate([{"$sample": {"size": 0}}])) == []
+
+
+def test_a_slope_needs_numbers_only_at_the_ends_of_its_window(db):
+    db.c.insert_many([{"x": 1, "y": 1}, {"x": 2, "y": None}, {"x": 3, "y": 5}])
+
+    def slopes(documents):
+        slope = {"$derivative": {"input": "$y"}, "window": {"documents": documents}}
+        windows = {"sortBy": {"x": 1}, "output": {"slope": slope}}
+        return [each["slope"] for each in db.c.aggregate([{"$setWindowFields": windows}])]
+
+    assert slopes(["unbounded", "unbounded"]) == [2] * 3
+    with refused(14):
+        slopes([-1, 0])
+
+
+def test_a_window_takes_its_count_from_a_variable_of_a_join(db):
+    db.c.insert_many({"_id": n} for n in (1, 2))
+    first = {"first": {"$firstN": {"input": "$_id", "n": "$$n"}}}
+    stages = [{"$setWindowFields": {"sortBy": {"_id": 1}, "output": first}}]
+    join = {"from": "c", "let": {"n": "$_id"}, "pipeline": stages, "as": "j"}
+    assert [each["j"][0]["first"] for each in db.c.aggregate([{"$lookup": join}])] == [[1], [1, 2]]
+    with refused(5787902):
+        db.c.aggregate([{"$lookup": join | {"let": {"n": "$absent"}}}])
+
+
+def test_windows_share_their_memory_if_they_may_not_use_the_disk(db):
+    db.c.insert_many({"_id": n, "a": "x" * 100_000} for n in range(12))
+
+    def count(whole_windows):
+        output = {f"n{n}": {"$count": {}, "window": {"documents": [-1, 0]}} for n in range(50)}
+        whole = {"$sum": "$a", "window": {"documents": [-20, 20]}}
+        output |= {f"whole{n}": whole for n in range(whole_windows)}
+        windows = {"sortBy": {"_id": 1}, "output": output}
+        return len(list(db.c.aggregate([{"$setWindowFields": windows}], allowDiskUse=False)))
+
+    assert count(1) == 12
+    with refused(292):
+        count(120)

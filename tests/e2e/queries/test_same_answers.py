@@ -212,3 +212,35 @@ def test_indexes_keep_the_guard_beside_a_nested_or(db):
         db.c.create_index(field)
     assert sorted(each["_id"] for each in db.c.find(query)) == [0, 1]
     assert db.c.update_many(query, {"$inc": {"seen": 1}}).matched_count == 2
+
+
+def test_an_index_does_not_choose_among_equal_strings(db):
+    caseless = {"locale": "en", "strength": 2}
+    db.c.insert_many({"_id": n, "a": "ann" if n < 500 else "ANN"} for n in range(1000))
+    ends = {name: {f"${name}": "$a"} for name in ("min", "max", "addToSet")}
+
+    def answers():
+        groups = [{"_id": "$a"}, {"_id": None, **ends}]
+        return db.c.distinct("a", collation=caseless), [
+            list(db.c.aggregate([{"$group": group}], collation=caseless)) for group in groups
+        ]
+
+    before = answers()
+    db.c.create_index("a", collation=caseless)
+    assert answers() == before
+
+
+@pytest.mark.parametrize("other_branch", [False, True])
+@pytest.mark.parametrize("sort", ["day", ("score", {"$meta": "textScore"})], ids=["day", "score"])
+def test_a_sorted_search_fails_only_on_a_document_that_is_reached(db, sort, other_branch):
+    memos = ["repair" + " roof" * n for n in range(8)] + ["paint"] * 2
+    db.c.insert_many({"_id": n, "day": n, "memo": memo, "count": 1} for n, memo in enumerate(memos))
+    db.c.create_index([("memo", "text")])
+    search, bad = {"$text": {"$search": "repair"}}, 5
+    if other_branch:
+        search, bad = {"$or": [search, {"_id": {"$gte": 8}}]}, 9
+    db.c.update_one({"_id": bad}, {"$set": {"count": 0}})
+    query = search | {"$expr": {"$divide": [9, "$count"]}}
+    assert [each["_id"] for each in db.c.find(query, sort=[sort], limit=bad)] == list(range(bad))
+    with refused(naming="zero"):
+        list(db.c.find(query, sort=[sort], limit=bad + 1))

@@ -132,3 +132,14 @@ def test_timestamps_grow_from_one_leader_to_the_next(make_set):
         members.wait_until_healthy()
         members.leader().client.admin.command("replSetStepDown", 1)
     assert stamps == sorted(set(stamps))
+
+
+def test_every_error_of_a_large_batch_names_its_key(db):
+    db.c.create_index("email", unique=True)
+    emails = [f"{n}@example.org" for n in range(9000)]
+    db.c.insert_many({"email": email} for email in emails)
+    with pytest.raises(BulkWriteError) as refused:
+        db.c.insert_many(({"email": email} for email in emails), ordered=False)
+    errors = refused.value.details["writeErrors"]
+    assert [each.get("keyValue") for each in errors] == [{"email": email} for email in emails]
+    assert all("E11000" in each["errmsg"] for each in errors)

@@ -1,0 +1,207 @@
+"""A $merge with runAsJob, and the order of several runs into one collection."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+from harness import BINARY, underway, wait_until
+from pymongo.errors import PyMongoError
+from refusals import refused
+from statement_tools import AS_JOB, counts
+
+ROWS = 1500
+ADD = {"into": "t", "whenMatched": [{"$set": {"n": {"$add": ["$n", "$$new.n"]}}}]}
+SLOW = {"$sum": {"$range": [0, {"$add": [2_000_000, "$n"]}]}}
+CASELESS = {"locale": "en", "strength": 2}
+
+
+def load(db):
+    db.c.insert_many({"_id": n, "n": 1, "pad": "x" * 200} for n in range(ROWS))
+
+
+def merges(db, **options):
+    jobs = db.client.admin.command("listJobs", **options)["jobs"]
+    return [job for job in jobs if job["kind"] == "merge" and job["ns"].startswith(f"{db.name}.")]
+
+
+def control(db, job, action, **options):
+    db.client.admin.command("controlJob", job["id"], action=action, **options)
+
+
+def await_end(db):
+    wait_until(lambda: not merges(db), "the job's end")
+    return merges(db, all=True)[-1]
+
+
+@contextmanager
+def midway(db, pipeline):
+    """Holds a job at a few results a second, once it has begun to write. The limit is set while it
+    waits behind a run that would take minutes."""
+    with ThreadPoolExecutor(2) as pool:
+        pool.submit(db.c.aggregate, [{"$match": {"$expr": SLOW}}, {"$merge": "t"}], **AS_JOB)
+        [endless] = wait_until(lambda: merges(db), "the first job")
+        call = pool.submit(db.command, "aggregate", "c", pipeline=pipeline, cursor={}, **AS_JOB)
+        [job] = wait_until(lambda: merges(db)[1:], "the second job")
+        control(db, job, "limit", docsPerSecond=5)
+        control(db, endless, "abort")
+        wait_until(lambda: merges(db)[0]["docsDone"] > 1, "the first writes")
+        yield job, call
+
+
+@pytest.mark.parametrize("end", ["kill", "stop"])
+def test_the_next_leader_merges_each_of_the_same_results_once(make_set, end):
+    members = make_set(3)
+    db = members.client.shop
+    load(db)
+    db.t.insert_many({"_id": n, "n": 10} for n in range(0, ROWS, 2))
+    with midway(db, [{"$merge": ADD}]) as (job, call):
+        db.c.delete_many({})
+        getattr(members.leader(), end)()
+        assert isinstance(call.exception(), PyMongoError)
+    members.leader()
+    control(db, job, "limit", docsPerSecond=0)
+    ended = await_end(db)
+    assert counts(db.t) == {1: ROWS / 2, 11: ROWS / 2}
+    assert (ended["phase"], ended["docsChanged"], ended["resumes"]) == ("done", ROWS, 1)
+    assert sorted(db.list_collection_names()) == ["c", "t"]
+
+
+def test_the_next_leader_runs_an_unfinished_pipeline_afresh(make_set):
+    members = make_set(3)
+    db = members.client.shop
+    load(db)
+    db.c.insert_many({"_id": ROWS + n, "n": 1, "slow": True} for n in range(5000))
+    pipeline = [{"$set": {"x": {"$cond": ["$slow", SLOW, 0]}}}, {"$merge": ADD}]
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(db.c.aggregate, pipeline, **AS_JOB)
+        wait_until(lambda: [job for job in merges(db) if job["docsTotal"]], "some saved results")
+        assert (merges(db)[0]["phase"], counts(db.t)) == ("scan", {})
+        db.c.delete_many({"slow": True})
+        members.leader().kill()
+    members.leader()
+    assert await_end(db)["docsTotal"] == ROWS
+    assert counts(db.t) == {1: ROWS}
+
+
+@pytest.mark.parametrize("options", [{}, AS_JOB])
+def test_a_later_run_waits_for_the_job_of_an_earlier_leader(make_set, options):
+    members = make_set(1)
+    db = members.client.shop
+    load(db)
+    with midway(db, [{"$merge": "t"}]) as (job, _):
+        members.members[0].restart()
+    members.leader()
+    with ThreadPoolExecutor(1) as pool:
+        later = pool.submit(db.c.aggregate, [{"$set": {"n": 2}}, {"$merge": "t"}], **options)
+        done = merges(db)[0]["docsDone"]
+        wait_until(lambda: merges(db)[0]["docsDone"] > done + 3, "more writes")
+        control(db, job, "limit", docsPerSecond=0)
+        later.result()
+    assert counts(db.t) == {2: ROWS}
+
+
+@pytest.mark.parametrize("how", ["killOp", "abort"])
+def test_an_operator_stops_it_with_a_count(db, how):
+    load(db)
+    admin = db.client.admin
+    with midway(db, [{"$merge": "t"}]) as (job, call):
+        if how == "killOp":
+            [op] = admin.command({"currentOp": 1, "ns": db.c.full_name})["inprog"]
+            admin.command("killOp", op=op["opid"])
+        else:
+            control(db, job, "abort")
+        reply = call.exception().details
+    assert (reply["code"], "writeConcernError" in reply) == (11601, True)
+    assert counts(db.t) == {1: reply["nModified"]}
+    assert await_end(db)["phase"] == "aborted"
+
+
+def test_a_restored_set_holds_it_and_says_so_to_a_later_run(make_set, tmp_path):
+    members = make_set(1)
+    load(members.client.shop)
+    with midway(members.client.shop, [{"$merge": ADD}]) as (job, _):
+        underway("backup", tmp_path / "saved", "--uri", members.uri)
+        members.members[0].kill()
+    restored = make_set(1, start=False, name="restored")
+    underway("restore", tmp_path / "saved", "--dir", restored.members[0].dir)
+    db = restored.start().client.shop
+    with refused(117, "is paused"):
+        db.c.aggregate([{"$merge": ADD}])
+    control(db, job, "resume", docsPerSecond=0)
+    assert await_end(db)["phase"] == "done"
+    assert counts(db.t) == {1: ROWS}
+
+
+def test_a_pipeline_that_fails_changes_nothing(db):
+    load(db)
+    with refused(40324):
+        db.c.aggregate([{"$unknown": 1}, {"$merge": "t"}], **AS_JOB)
+    assert (db.list_collection_names(), merges(db, all=True)) == (["c"], [])
+    share = {"$divide": [1, {"$subtract": ["$_id", ROWS - 1]}]}
+    with refused(naming="zero") as caught:
+        pipeline = [{"$set": {"share": share}}, {"$merge": "t"}]
+        db.command("aggregate", "c", pipeline=pipeline, cursor={}, **AS_JOB)
+    assert "writeConcernError" not in caught.value.details
+    assert counts(db.t) == {}
+
+
+@pytest.mark.parametrize("on", ["_id", "k"])
+def test_a_job_matches_under_the_collation_and_keeps_to_the_validator(db, on):
+    db.create_collection("t", collation=CASELESS, validator={"n": {"$lt": 4}})
+    db.t.create_index("k", unique=True)
+
+    def merge(*names):
+        results = [{on: name, "n": 1} for name in names]
+        stages = [{"$documents": results}, {"$merge": ADD | {"on": on}}]
+        db.aggregate(stages, collation=CASELESS, **AS_JOB)
+
+    merge("ann", "ANN")
+    with refused(121):
+        merge("Ann", "aNN")
+    assert [(each[on], each["n"]) for each in db.t.find()] == [("ann", 3)]
+
+
+def test_one_of_two_overlapping_merges_wins_whole(db):
+    def merge(totals):
+        results = [{"_id": key, "n": total} for key, total in enumerate(totals)]
+        db.aggregate([{"$documents": results}, {"$match": {"$expr": SLOW}}, {"$merge": "t"}])
+
+    runs = [[110, 100], [100, 110]]
+    for _ in range(4):  # One overlap is enough.
+        db.t.delete_many({})
+        db.t.insert_many({"_id": key, "n": 100} for key in range(2))
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(merge, runs))
+        assert [each["n"] for each in db.t.find(sort=["_id"])] in runs
+
+
+@pytest.mark.parametrize("options", [{}, AS_JOB])
+def test_an_open_transaction_holds_up_no_merge_and_then_conflicts(db, options):
+    db.t.insert_one({"_id": 1})
+    with db.client.start_session() as session:
+        session.start_transaction()
+        db.t.update_one({}, {"$set": {"seen": True}}, session=session)
+        db.aggregate([{"$documents": [{"_id": 1, "n": 1}]}, {"$merge": "t"}], **options)
+        assert db.t.find_one(session=session) == {"_id": 1, "seen": True}
+        with refused(112):
+            session.commit_transaction()
+    assert db.t.find_one() == {"_id": 1, "n": 1}
+
+
+def test_a_job_waits_for_the_last_upgrade(make_set, release_0_6_0):
+    members = make_set(2, start=False)
+    new, old = members.members
+    old.binary = release_0_6_0
+    members.start()
+    if members.leader() is old:
+        wait_until(lambda: old.client.admin.command("replSetStepDown", 60), "the handover")
+    wait_until(lambda: members.leader() is new, "the new release to lead")
+    db = members.new_client().shop
+    load(db)
+    with refused(20, "0.6.1"):
+        db.c.aggregate([{"$merge": "t"}], **AS_JOB)
+    old.stop()
+    old.binary = BINARY
+    members.start()
+    wait_until(lambda: db.c.aggregate([{"$merge": "t"}], **AS_JOB), "the new set version")
+    assert counts(db.t) == {1: ROWS}
