@@ -15,11 +15,14 @@ class StatementRuns {
   StatementRuns(client::Client& client, std::string ns, uint64_t digest);
 
   // The entry of a run that has begun since. Without one, no request that was sent will ever run.
-  // It waits while one that may be this statement's is still looking for its matches.
+  // It waits while one that may be this statement's is still looking for its matches. It throws
+  // if the list cannot tell.
   std::optional<bson::Document> Find() const;
 
  private:
-  bson::Document List() const;
+  bson::Document List(const std::string& member) const;
+  void RequireLead(const std::string& member) const;
+  std::optional<bson::Document> FindIn(bson::View listing) const;
 
   client::Client& client_;
   const std::string ns_;

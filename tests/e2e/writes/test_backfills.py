@@ -2,9 +2,10 @@
 
 import json
 
+import bson
 import pytest
 from harness import underway
-from relay import relay
+from relay import relay, reply_to
 from statement_tools import ROWS, SMALL_ATOMIC, counts, load, slow_one
 
 UNMARKED = '{"raised": {"$exists": false}}'
@@ -85,3 +86,59 @@ def test_a_statement_whose_reply_is_lost_runs_once(make_set, change):
         result = underway("update" if change else "delete", "shop.c", "{}", *change, "--uri", uri)
     assert "10 documents" in result.stdout + result.stderr
     assert invoices.distinct("_id", {"state": "paid"}) == [7]
+
+
+def update_with_a_lost_reply(members, meanwhile=lambda: None, answer=None):
+    """Returns the command's result, once it is known not to have undone a later write."""
+    invoices = members.client.shop.c
+    invoices.insert_one({"state": "draft"})
+    lost = []
+
+    def lose_first_reply(request, forward):
+        reply = answer(request, forward) if lost and answer else forward(request)
+        if b"runAsJob" not in request or lost or invoices.find_one({"state": "draft"}):
+            return reply
+        lost.append(invoices.update_one({}, {"$set": {"state": "paid"}}))
+        meanwhile()
+        return None
+
+    with relay(members.members[0], lose_first_reply) as address:
+        uri = f"mongodb://{address}/?directConnection=true"
+        change = '{"$set": {"state": "open"}}'
+        result = underway("update", "shop.c", "{}", change, "--uri", uri, check=False)
+    assert invoices.find_one()["state"] == "paid"
+    return result
+
+
+def test_nor_is_it_sent_again_to_a_release_that_lists_no_digests(make_set, older):
+    members = make_set(1, start=False)
+    members.members[0].binary = older
+    result = update_with_a_lost_reply(members.start())
+    assert result.returncode == 1 and "may be this statement" in result.stderr
+
+
+def test_nor_once_the_list_has_forgotten_it(make_set):
+    members = make_set(1)
+    carts = members.client.shop.carts
+    carts.insert_one({})
+
+    def run_many():
+        for _ in range(1400):
+            carts.update_many({}, {"$inc": {"n": 1}}, comment="runAsJob")
+
+    result = update_with_a_lost_reply(members, run_many)
+    assert result.returncode == 1 and "may have forgotten" in result.stderr
+
+
+def test_nor_on_the_word_of_a_member_that_has_yet_to_apply_it(make_set):
+    has_led = []
+
+    def as_a_deposed_leader(request, forward):
+        command = next(iter(next(bson.decode_iter(request[21:]))))
+        if command == "find":  # A leader's read sees all that was committed.
+            has_led.append(True)
+        if command == "listJobs" and not has_led:
+            return reply_to(request, {"ok": 1, "jobs": [], "openRequests": []})
+        return forward(request)
+
+    assert update_with_a_lost_reply(make_set(1), answer=as_a_deposed_leader).returncode == 0
