@@ -15,4 +15,5 @@ Always naming the epoch's set lost, by reading: a force of members without logs 
 
 **Tests.** `StrayEpoch.*` and `test_a_forced_sets_directory_without_its_store_does_not_stop_its_restore`.
 
-**Not covered.** A set with no leader that needs every vote, as after all members reboot, waits until that member is emptied. Its status names it as another set's.
+**Without a leader.** A set that needed every vote, as after all members reboot, waited until that member was emptied. Now the member also forgets its term once a majority of its
+`--members`, or all the others, name one other set. One caller is not enough, since that may be a stray member itself. `StrayEpoch.YieldsToASetThatNeedsEveryVoteOnceTheOthersAgree` shows both.

@@ -34,6 +34,15 @@ void Contacts::Describe(MemberStatus& member) const {
   }
 }
 
+bool Contacts::SeedsAgreeOn(uint64_t set_id) const {
+  const std::vector<MemberId>& seeds = node_.options.seeds;
+  const size_t agree = std::ranges::count_if(seeds, [&](const MemberId& seed) {
+    const Contact* contact = Recent(seed);
+    return contact != nullptr && contact->sender.set_id == set_id;
+  });
+  return agree > 0 && agree >= std::min(MajorityOf(seeds.size()), seeds.size() - 1);
+}
+
 std::vector<MemberId> Contacts::Absent(std::vector<MemberId> members) const {
   std::erase_if(members, [&](const MemberId& member) {
     const Contact* contact = Recent(member);

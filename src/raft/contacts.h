@@ -1,5 +1,5 @@
 // Who has been heard from lately, and what that says about a member without a leader.
-// For status only: no decision depends on it.
+// No promise depends on it.
 #pragma once
 
 #include <map>
@@ -17,6 +17,8 @@ class Contacts {
 
   void Hear(const MemberId& from, const Message& message, bool other_set);
   void Describe(MemberStatus& member) const;
+  // Whether a majority of the seeds, or all the others, have lately named that set as theirs.
+  bool SeedsAgreeOn(uint64_t set_id) const;
   Wait Explain(const Election& election) const;
 
  private:

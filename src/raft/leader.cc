@@ -108,6 +108,12 @@ void Leader::OnAppendsMoving(const MemberId& id) {
   if (Peer* peer = Find(id)) peer->OnAppendsMoving();
 }
 
+// The second hop may be broken, so this excuses a stall only for so long.
+void Leader::OnAppendsMovingToward(const MemberId& id) {
+  constexpr uint64_t kMostTicks = std::chrono::minutes(1) / kTickInterval;
+  if (StalledTicks() < kMostTicks) OnAppendsMoving(id);
+}
+
 size_t Leader::CountApplied(Position position) {
   if (position > awaited_) {
     awaited_ = position;

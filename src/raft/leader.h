@@ -60,6 +60,7 @@ class Leader {
   void OnLoaded(uint64_t load_id, std::vector<Entry>& entries);
   void OnAppendsLost(const MemberId& id);
   void OnAppendsMoving(const MemberId& id);
+  void OnAppendsMovingToward(const MemberId& id);
   // False if it must step down.
   bool Tick();
   void Flush();

@@ -190,7 +190,8 @@ class Node::Machine {
   }
 
   // A fresh log's epoch counts only in the set from which it was learnt. That set's members are
-  // told of the force. For any other set's leader, this member becomes one that has lost its log.
+  // told of the force. For any other set that has a leader or the seeds' word, this member becomes
+  // one that has lost its log.
   bool ScreenEarlierEpochWithFreshLog(const MemberId& from, const Message& message) {
     const uint64_t set_id = message.sender.set_id;
     if (set_id == 0) return true;
@@ -199,8 +200,10 @@ class Node::Machine {
       state.out.messages.back().message.sender.set_id = set_id;
       return false;
     }
-    if (std::holds_alternative<Heartbeat>(message.body) && !state.installing && !HasLiveLeader() &&
-        !election.forcing() && state.log.vote_durable()) {
+    const bool is_its_set =
+        std::holds_alternative<Heartbeat>(message.body) || contacts.SeedsAgreeOn(set_id);
+    if (is_its_set && !state.installing && !HasLiveLeader() && !election.forcing() &&
+        state.log.vote_durable()) {
       LeaveRole();
       RenewNonce();
       state.log.ForgetTerm();
@@ -365,6 +368,10 @@ void Node::OnPeerRefused(const MemberId& peer) { machine_->OnPeerRefused(peer); 
 
 void Node::OnAppendsMoving(const MemberId& peer) {
   if (machine_->leader) machine_->leader->OnAppendsMoving(peer);
+}
+
+void Node::OnAppendsMovingToward(const MemberId& peer) {
+  if (machine_->leader) machine_->leader->OnAppendsMovingToward(peer);
 }
 
 void Node::OnLinks(BrokenLinks broken) {
@@ -553,6 +560,7 @@ Status Node::status() const {
   }
   if (status.leader.empty()) {
     const Election& election = machine_->election;
+    if (election.forcing()) status.forced_voters = election.Voters();
     if (state.log_predates_force() && status.last.term != 0 && !election.forcing()) {
       status.wait = {Wait::Reason::kForced};
     } else {

@@ -42,6 +42,8 @@ class Node {
   void OnPeerRefused(const MemberId& peer);
   // Optional: many more bytes of appends have reached `peer`, so its link is at worst slow.
   void OnAppendsMoving(const MemberId& peer);
+  // Optional: likewise, they have reached the bridge to `peer`.
+  void OnAppendsMovingToward(const MemberId& peer);
   // Optional, before each Tick on a leader.
   void OnLinks(BrokenLinks broken);
   // `from` lists this member in the set `set_id`, which is zero if it has none. It is `ours` if the

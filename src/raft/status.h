@@ -78,6 +78,7 @@ struct Status {
   uint64_t now = 0;                   // In ticks.
   std::vector<MemberStatus> members;  // In the configuration's order, this member included.
   Wait wait;
+  std::vector<MemberId> forced_voters;  // While it stands in a force.
 };
 
 }  // namespace underway::raft

@@ -229,6 +229,7 @@ void Driver::Tick() {
   node_.Use([&](raft::Node& node) {
     node.OnStoreState(store_);
     for (const MemberId& peer : moving) node.OnAppendsMoving(peer);
+    for (const MemberId& peer : relay_.Behind(moving)) node.OnAppendsMovingToward(peer);
     if (node.role() == raft::Role::kLeader) node.OnLinks(relay_.BrokenLinks());
     node.OnReadWait(read_wait / raft::kTickInterval);
     node.Tick(OpeningSeconds());

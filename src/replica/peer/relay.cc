@@ -12,6 +12,15 @@ std::string Relay::ForwardingHead(const MemberId& to, Lane lane) {
   return head;
 }
 
+std::vector<MemberId> Relay::Behind(const std::vector<MemberId>& bridges) const {
+  std::vector<MemberId> members = routes_.Others();
+  std::erase_if(members, [&](const MemberId& member) {
+    const MemberId* bridge = routes_.Bridge(member);
+    return bridge == nullptr || !raft::Contains(bridges, *bridge);
+  });
+  return members;
+}
+
 void Relay::Tick() {
   const std::optional<raft::LinkReport> report = routes_.Tick();
   if (!report) return;

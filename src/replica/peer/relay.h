@@ -33,6 +33,8 @@ class Relay {
   void SetMembers(const std::vector<raft::ConfigMember>& members) { routes_.SetMembers(members); }
   void Tick();
   raft::BrokenLinks BrokenLinks() const { return routes_.Broken(); }
+  // The members that are reached through one of `bridges`.
+  std::vector<MemberId> Behind(const std::vector<MemberId>& bridges) const;
 
   // As Transport::Send.
   template <class Encode>

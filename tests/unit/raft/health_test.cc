@@ -158,6 +158,25 @@ void CutLinks(Cluster& set, const char* one, const char* other) {
   };
 }
 
+TEST(Health, EntriesThatReachABridgeAreProgressForAMinute) {
+  Cluster set;
+  set.Found("abcde");
+  set.fate = [](const Packet& p) {
+    return IsBulk(p.message) && p.from == 'a' && p.to != 'b' ? Fate::kDrop : Fate::kDeliver;
+  };
+  set.Write('a', "x");
+  const auto send_for = [&](uint64_t ticks) {
+    for (; ticks > 0; --ticks) {
+      for (const MemberId& far : Names("cde")) set.node('a').OnAppendsMovingToward(far);
+      set.Tick();
+    }
+  };
+  send_for(11 * kFiveSeconds);
+  EXPECT_EQ(set.node('a').term(), Term{1});
+  send_for(3 * kFiveSeconds);
+  EXPECT_NE(set.node('a').role(), Role::kLeader);
+}
+
 TEST(Health, ASetThatIsSlowEverywhereKeepsItsLeaderThoughAMemberIsCutOff) {
   Cluster set;
   set.Found("abc");

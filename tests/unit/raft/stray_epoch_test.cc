@@ -29,17 +29,18 @@ TEST(StrayEpoch, StopsNobodyAndItsMemberJoins) {
   }
 }
 
-TEST(StrayEpoch, IsNamedByASetThatNeedsEveryVote) {
+TEST(StrayEpoch, YieldsToASetThatNeedsEveryVoteOnceTheOthersAgree) {
   Cluster set;
   set.Found("abc");
   set.Write('a', "x");
   set.Tick(10);
   set.Stop("abc");
-  set.Start("ab");
+  set.Start("a");
   set.RestartWith('c', FreshLogAfterAForceOf(kOtherSet));
   set.Tick(Cluster::kPatienceTicks);
   EXPECT_EQ(set.node('a').status().wait.reason, Wait::Reason::kOtherSet);
-  set.RestartWith('c', {});
+  EXPECT_EQ(EpochOf(set.node('c').term()), 1);
+  set.Start("b");
   set.Tick(Cluster::kPatienceTicks);
   EXPECT_EQ(set.Data('c'), "x");
 }
