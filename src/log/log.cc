@@ -286,6 +286,11 @@ std::vector<raft::Entry> Log::Read(Position first, Position last, size_t max_byt
   return entries;
 }
 
+Position Log::base() const {
+  const std::lock_guard lock(mutex_);
+  return contents_.index.base().position;
+}
+
 raft::LogIndex Log::index() const {
   const std::lock_guard lock(mutex_);
   return contents_.index;

@@ -69,6 +69,7 @@ class Log {
   std::vector<raft::Entry> Read(Position first, Position last, size_t max_bytes) const;
 
   raft::LogIndex index() const;
+  Position base() const;  // Its entries follow this.
   raft::HardState state() const;
   uint64_t nonce() const;
   uint64_t first_salt() const;  // Names the oldest segment.

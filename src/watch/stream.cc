@@ -1,5 +1,6 @@
 #include "watch/stream.h"
 
+#include "log/log.h"
 #include "member/member.h"
 #include "store/store.h"
 #include "watch/start.h"
@@ -163,6 +164,13 @@ void Stream::Pass(const Token& token) {
   } else if (!token.within_entry()) {
     token_ = {token_.time, token.position, Token::kBeforeTime};
   }
+}
+
+bool Stream::ReadsHistory() const {
+  if (!stages_ && !spec_.after) return spec_.from_time.has_value();
+  Position next = stages_ ? next_ : spec_.after->position;
+  if (decoder_ && decoder_->wanted() != 0) next = decoder_->wanted();
+  return next <= member_.replica().log()->base();
 }
 
 bool Stream::HasWork() {

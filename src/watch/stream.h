@@ -53,6 +53,9 @@ class Stream {
   // Passes over entries in memory that are of no interest. Returns whether Fill would find work.
   bool HasWork();
 
+  // Whether Fill may need entries that have left the log, and so may wait for another member.
+  bool ReadsHistory() const;
+
   // Before a wait for the client. Returns about how much memory it still holds.
   size_t Park();
 

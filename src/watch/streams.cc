@@ -35,7 +35,9 @@ std::shared_ptr<Stream> Streams::Open(Spec spec) {
 }
 
 void Streams::Run(std::shared_ptr<Fetch> fetch) {
-  fillers_.Post([this, fetch = std::move(fetch)] { Fill(fetch); });
+  const std::shared_ptr<Stream> stream = fetch->stream.lock();
+  Pool& pool = stream && stream->ReadsHistory() ? history_fillers_ : fillers_;
+  pool.Post([this, fetch = std::move(fetch)] { Fill(fetch); });
 }
 
 void Streams::Stop() {
@@ -43,6 +45,7 @@ void Streams::Stop() {
   waiting_->Stir();
   watcher_.Stop();
   fillers_.Stop();
+  history_fillers_.Stop();
 }
 
 void Streams::Fill(const std::shared_ptr<Fetch>& fetch) {

@@ -1,7 +1,8 @@
 // Runs a member's change streams. Thread-safe.
 //
 // Invariant: a stream that waits for events holds no thread. One thread looks at all such streams
-// after each run of entries, and a few others fill batches, in short turns.
+// after each run of entries, and a few others fill batches, in short turns. Streams that may wait
+// for another member have threads of their own.
 #pragma once
 
 #include <condition_variable>
@@ -53,6 +54,7 @@ class Streams {
   const std::shared_ptr<Waiting> waiting_ = std::make_shared<Waiting>();
   std::atomic<bool> stopping_ = false;
   Pool fillers_{"stream", 4};
+  Pool history_fillers_{"stream-past", 4};
   Pool watcher_{"stream-watch", 1};
 };
 

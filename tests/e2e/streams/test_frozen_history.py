@@ -3,15 +3,15 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from disks.test_history import SHORT_LOG, fill
 from harness import wait_until
-from known_bugs import known_bug
 from replica_tools import reconfigure
 
 RESUMES = 8
 
 
-@known_bug("KB842", "a fetch of history holds one of the few threads of all streams")
+@pytest.mark.timed
 def test_a_current_stream_does_not_wait_until_a_frozen_donor_is_given_up(make_set):
     members = make_set(3, start=False)
     leader, *others = members.members
