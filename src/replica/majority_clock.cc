@@ -10,6 +10,8 @@ constexpr int64_t kBestReadingMs = 2000;
 // How far a clock is trusted to have gone since it was heard. Members are heard five times as
 // often.
 constexpr int64_t kCarryMs = 1000;
+// No delay of a message explains it.
+constexpr int64_t kFarBehindMs = 5000;
 
 int64_t Bounded(LocalTime now, int64_t least, int64_t most) {
   if (now.wall_ms > most + MajorityClock::kToleranceMs) return most;
@@ -63,6 +65,8 @@ void MajorityClock::Rank() {
   reached_with_own_ = latest(offsets, backers, kNoBound);
   earliest_median_ = latest(offsets, heard.size() / 2 + 1, -kNoBound);
   latest_median_ = latest(offsets, heard.size() / 2, kNoBound);
+  slowest_ = latest(offsets, offsets.size(), kNoBound);
+  one_is_minority_ = others_.size() >= 2;
   known_ = backers + 1 == majority;
 }
 
@@ -77,6 +81,13 @@ int64_t MajorityClock::ReachedMillis(LocalTime now) const {
 // The others' silence must not hold dates back, so their upper bound has no ceiling.
 int64_t MajorityClock::NowMillis(LocalTime now) const {
   return Bounded(now, Carried(now, earliest_median_), now.steady_ms + latest_median_);
+}
+
+int64_t MajorityClock::StampMillis(int64_t last_ms, int64_t elapsed_ms, LocalTime now) const {
+  const int64_t reached_ms = ReachedMillis(now);
+  const int64_t slowest_ms = std::min(now.wall_ms, now.steady_ms + slowest_);
+  if (!one_is_minority_ || slowest_ms > last_ms - kFarBehindMs) return reached_ms;
+  return std::max(reached_ms, std::min(NowMillis(now), last_ms + 2 * elapsed_ms));
 }
 
 // Slow messages make the others' clocks look slow, by up to a round trip.

@@ -41,6 +41,10 @@ class MajorityClock {
   // The best guess: the median of this member's clock and those that it has heard. In a tie it is
   // the later one, since a document with too early a date would expire too soon.
   int64_t NowMillis(LocalTime now = LocalTime::Now()) const;
+  // The time for the stamp that comes `elapsed_ms` after `last_ms`. That is ReachedMillis, unless a
+  // clock is far behind that stamp, and so is wrong. Then it moves toward NowMillis, at no more
+  // than twice the steady clock's pace, since that time may be wrong too.
+  int64_t StampMillis(int64_t last_ms, int64_t elapsed_ms, LocalTime now) const;
   // Whether that stamp may be earlier than the true time, even if all clocks are right.
   bool MayBeLate(int64_t stamp_ms, LocalTime now) const;
 
@@ -60,6 +64,7 @@ class MajorityClock {
   std::vector<MemberId> others_;
   std::map<MemberId, Reading> readings_;
   std::atomic<bool> known_ = false;
+  std::atomic<bool> one_is_minority_ = false;
   std::atomic<int64_t> ceiling_ms_ = kNoBound;  // No later time counts as reached.
   std::atomic<int64_t> longest_round_trip_ms_ = 0;
   // Offsets, as in a Reading.
@@ -67,6 +72,7 @@ class MajorityClock {
   std::atomic<int64_t> reached_with_own_ = kNoBound;    // By enough to make a majority with it.
   std::atomic<int64_t> earliest_median_ = -kNoBound;    // Between these, its own is the median.
   std::atomic<int64_t> latest_median_ = kNoBound;
+  std::atomic<int64_t> slowest_ = kNoBound;
 };
 
 }  // namespace underway::replica

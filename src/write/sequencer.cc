@@ -8,6 +8,7 @@ namespace {
 // Each submission drops this many old entries at most, so that none holds the lock for long.
 constexpr size_t kUsuallyForgotten = 4;
 constexpr int64_t kIdleMs = 900;
+constexpr int64_t kPauseMs = 4000;  // Less than archive::kLongestStepMs, by the clocks' tolerance.
 
 // The set's time, if that has gone back behind `stamp`.
 std::optional<int64_t> Setback(const replica::MajorityClock& clock, Stamp stamp,
@@ -162,7 +163,7 @@ void Sequencer::Tick(Term term) {
   Enter(term);
   const std::optional<int64_t> setback = Setback(replica_.clock(), stamp_);
   const int64_t idle_ms = setback ? std::abs(*setback - setback_ms_.value_or(stamp_.wall_ms))
-                                  : replica_.clock().ReachedMillis() - stamp_.wall_ms;
+                                  : StampMillis(replica::LocalTime::Now()) - stamp_.wall_ms;
   if (tail_ <= replica_.applied() && idle_ms >= kIdleMs) {
     Propose(effect::Encode({.body = effect::Tick{}}));
   }
@@ -183,6 +184,7 @@ void Sequencer::Enter(Term term) {
   tail_ = 0;
   stamp_ = replica_.LastStamp();
   setback_ms_.reset();
+  stamped_at_ms_ = replica::LocalTime::Now().steady_ms;
   redefined_through_ = store_.Current()->position();
   // After a forced change, the store may be at an earlier position than it was.
   floor_ = crowded_at_ = oldest_open_ = newest_open_ = 0;
@@ -207,22 +209,36 @@ void Sequencer::Trim(Batches& forgotten, size_t added) {
   absl::erase_if(redefined_, [&](auto& r) { return r.second <= floor_; });
 }
 
+int64_t Sequencer::StampMillis(replica::LocalTime now) const {
+  return replica_.clock().StampMillis(stamp_.wall_ms, now.steady_ms - stamped_at_ms_, now);
+}
+
 // Failing now would spend a driver's one retry on a member that still calls itself primary.
 Position Sequencer::Propose(std::string payload) {
   if (payload.size() + sizeof(Stamp) > replica::kMaxPayloadBytes) {
     Fail(Code::kBSONObjectTooLarge, "the write would log over {} MiB at once",
          replica::kMaxPayloadBytes >> 20);
   }
-  if (stamps_) {
-    const replica::MajorityClock& clock = replica_.clock();
-    const auto now = replica::LocalTime::Now();
-    if (clock.known()) {
-      stamp_ = stamp_.Next(tail_ != 0 ? tail_ : replica_.applied(), clock.ReachedMillis(now));
-    }
-    setback_ms_ = Setback(clock, stamp_, now);
-    if (setback_ms_) effect::NoteSetback(payload, *setback_ms_);
-    effect::AddStamp(payload, stamp_, clock.MayBeLate(stamp_.wall_ms, now));
+  if (!stamps_) return Append(std::move(payload));
+  const replica::MajorityClock& clock = replica_.clock();
+  const auto now = replica::LocalTime::Now();
+  if (clock.known()) {
+    stamp_ = stamp_.Next(tail_ != 0 ? tail_ : replica_.applied(), StampMillis(now));
   }
+  setback_ms_ = Setback(clock, stamp_, now);
+  // A late tick tells a restore that this time really passed, and the clock did not jump.
+  if (now.steady_ms - stamped_at_ms_ > kPauseMs) {
+    std::string tick = effect::Encode({.body = effect::Tick{}});
+    effect::AddStamp(tick, stamp_, /*late=*/true);
+    Append(std::move(tick));
+  }
+  stamped_at_ms_ = now.steady_ms;
+  if (setback_ms_) effect::NoteSetback(payload, *setback_ms_);
+  effect::AddStamp(payload, stamp_, clock.MayBeLate(stamp_.wall_ms, now));
+  return Append(std::move(payload));
+}
+
+Position Sequencer::Append(std::string payload) {
   const auto position = replica_.Propose(term_, std::move(payload));
   if (!position) throw Wait{0, "leadership is being handed over"};
   return tail_ = *position;

@@ -136,6 +136,8 @@ class Sequencer {
   void Enter(Term term);
   void Trim(Batches& forgotten, size_t added);
   Position Propose(std::string payload);
+  Position Append(std::string payload);
+  int64_t StampMillis(replica::LocalTime now) const;
   Position Redefine(Position position, std::span<const std::string> redefined);
   void Authorize(const Caller& caller) const;
   Verdict Judge(const Basis& basis, const Submission& submission) const;
@@ -161,6 +163,7 @@ class Sequencer {
   Position tail_ = 0;                  // Of the last entry logged here.
   std::optional<int64_t> setback_ms_;  // Of the last entry of this term.
   Stamp stamp_;                        // Of the last entry in the log.
+  int64_t stamped_at_ms_ = 0;          // By the steady clock: when that was, or this term began.
   bool stamps_ = false;                // Whether the set has version 7, as of the last Enter.
   Position floor_ = 0;                 // The overlay holds every entry after this.
   Position redefined_through_ = 0;     // No user has changed after this.

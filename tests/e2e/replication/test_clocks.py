@@ -150,3 +150,21 @@ def test_a_member_that_starts_alone_with_a_fast_clock_keeps_its_history(make_set
     time.sleep(3)  # Nothing shows that it has considered its history.
     odd.kill()
     assert oldest() == kept
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_cluster_times_move_on_beside_a_slow_clock_and_a_dead_member(make_set, restarts):
+    members = make_set(3, start=False)
+    right, slow, dead = members.members
+    shift_clock(slow, 0)
+    members.start().wait_until_caught_up()
+    write(members.client)
+    members.kill_together(members.members if restarts else [dead])
+    shift_clock(slow, -DAY)
+    if restarts:
+        right.start()
+        slow.start()
+    write(members.client)
+    soon = time.time() + 4
+    wait_until(lambda: write(members.client).time > soon, "a later second", interval=0.5)
+    assert write(members.client).time <= time.time()

@@ -34,6 +34,16 @@ TEST(MajorityClock, OfTwoThatDisagreeOnlyTheEarlierIsReached) {
   EXPECT_EQ(clock.NowMillis({kTrue + kDay, 0}), kTrue + kDay);
 }
 
+TEST(MajorityClock, StampsPassOverAClockThatIsFarBehindThemAtABoundedPace) {
+  MajorityClock clock;
+  clock.SetVoters({"b", "c"});
+  clock.Hear("b", kTrue - kDay, {kTrue, 0});
+  EXPECT_EQ(clock.StampMillis(kTrue - 100, 100, {kTrue, 0}), kTrue);
+  EXPECT_EQ(clock.StampMillis(kTrue - 100, 100, {kTrue + kDay, 0}), kTrue + 100);
+  // Here the other clock may be the right one.
+  EXPECT_EQ(clock.StampMillis(kTrue - kDay - 100, 100, {kTrue, 0}), kTrue - kDay);
+}
+
 TEST(MajorityClock, DelayedMessagesLeaveTheOwnClockInUse) {
   MajorityClock clock;
   clock.SetVoters({"b"});
