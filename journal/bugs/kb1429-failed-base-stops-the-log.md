@@ -1,10 +1,13 @@
-# KB1429 (rank 2). A base that does not fit the archiver's disk stays there, and stops the log from being saved
+# KB1429: a base that did not fit the archiver's disk stayed there, and stopped the log
 
-This bug is open. What follows is the account of the model-run tester that found it, whose script is not in the project. The cause comes from reading.
+**Found by** a model-run tester, from a lead of an earlier check.
 
-- **Script.** `failed_base_stops_the_log.py` (root, for a tmpfs). It showed in 3 of 3 runs, and the control passed. An earlier version, which looked only at the last moment, showed it in 1 of 2, since a slice sometimes gets through. This was a lead of `streams`.
-- **Promises.** AR1 and AR2.
-- **Trigger.** The follower that gave the last base stops, so the next base is fetched whole from another member. The disk holds 1.7 bases.
-- **What happens.** The failed base's files keep all 25 free MiB, while the log needs under 1 MiB a minute. The archive fell 43 to 54 s behind within a minute, against 1 s in the control. `archive status` still says ok, with an old `latest`.
-- **Cause.** `Archiver::KeepBases` (`src/archive/archiver.cc`) calls `RemoveUnusedFiles` only after a base succeeds or expires, and each retry takes another member.
-- **Fix.** Let a base leave room for slices, and remove its files when it fails for space.
+**How it showed.** The follower that gave the last base stopped, so the next was fetched whole, onto a disk that held 1.7 bases. Its files kept all the free space, and the archive
+fell 43 to 54 s behind within a minute.
+
+**Cause.** Unused files were removed only after a base had succeeded or expired.
+
+**Fix.** Before each file, the archiver checks that the rest of the base fits, with a twentieth of the disk or 1 GiB left for the log. A base that fails for space removes its files and drafts.
+A base without which the log is of no use leaves no such room.
+
+**Tests.** `test_a_failed_base_frees_the_archivers_disk` and `test_a_base_that_does_not_fit_does_not_stop_the_log`.

@@ -11,7 +11,7 @@ A stamp is both an order that never falls and a time of day. When a majority's c
 
 The leader now writes the clocks' time into a field that every entry has and only catalog changes used. It keeps ticking, and logs a tick before each catalog change. The archiver ends a slice where a setback begins and ends, so a setback
 is always in slices that have their predecessor's time. A restore reads only those to rule one out. If one spans its time, it lists the places where the clock passed that time. A place where the clock showed the time beats one where it
-jumped over it, and two of a kind are refused. An earlier step counts as a jump only on the proof that KB1480 added. Pruning counts no step between slices for more than 5 s.
+jumped over it, and two of a kind are refused. A step counts as a jump only on the proofs that KB1480 and KB1521 added. Pruning counts no step between slices for more than 5 s.
 
 Release 0.6.0 recorded no true times. In its log a setback shows as a stamp that stands through three slices, and a time that the stamps had jumped over is then refused. A time that the wrong clocks did show cannot be told from a true one.
 

@@ -1,14 +1,15 @@
 #include "archive/archiver.h"
 
+#include <deque>
 #include <future>
 
 #include "archive/folder.h"
 #include "archive/instant.h"
+#include "archive/slicer.h"
 #include "archive/source.h"
 #include "base/logging.h"
 #include "base/pool.h"
 #include "bson/fields.h"
-#include "effect/entry.h"
 #include "member/directory_lock.h"
 
 namespace underway::archive {
@@ -16,12 +17,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// An idle set stamps an entry every 1 to 1.5 s, so the archive then trails by under 2 s.
-constexpr auto kSliceInterval = 750ms;
-constexpr size_t kSliceBytes = 32 << 20;  // Before compression.
 constexpr auto kPoll = 25ms;
 constexpr auto kRetryPause = 200ms;
 constexpr auto kBaseRetryPause = 2s;  // Each try makes a member flush.
+constexpr auto kGapRetryPause = 2s;
 constexpr auto kWarningInterval = 10s;
 constexpr auto kReportInterval = 5s;
 constexpr std::chrono::milliseconds kLongestUpkeepPause = 1min;
@@ -44,10 +43,12 @@ class Archiver {
         folder_(folder),
         topology_(std::make_shared<client::Topology>(options.uri)),
         guard_(contents.bases().empty() ? "" : contents.bases().back().set_id),
-        log_source_(topology_, guard_, ""),
+        log_source_(topology_, guard_, "", stop_.get_token()),
         heads_(contents.Heads()),
         base_source_(topology_, guard_,
-                     contents.bases().empty() ? "" : contents.bases().back().member),
+                     contents.bases().empty() ? "" : contents.bases().back().member,
+                     stop_.get_token()),
+        gap_source_(topology_, guard_, "", stop_.get_token()),
         needs_base_(contents.bases().empty()) {
     if (!needs_base_) TakeNextHead();
   }
@@ -55,7 +56,11 @@ class Archiver {
   void Run(const std::function<bool()>& stopped) {
     auto log = std::async(std::launch::async, [this] {
       Repeat("save the log", log_source_, kRetryPause, &Archiver::FollowLog);
-      SaveSlice();
+      slicer_.Save();
+    });
+    auto gaps = std::async(std::launch::async, [this] {
+      Repeat("fill a gap", gap_source_, kGapRetryPause, &Archiver::FillGap);
+      gap_slicer_.Save();
     });
     auto bases = std::async(std::launch::async, [this] {
       Repeat("take a base", base_source_, kBaseRetryPause, &Archiver::KeepBases);
@@ -65,6 +70,7 @@ class Archiver {
     stop_.request_stop();
     log.get();
     bases.get();
+    gaps.get();
   }
 
  private:
@@ -100,14 +106,23 @@ class Archiver {
   // --- The log's thread ---
 
   void FollowLog() {
-    if (!head_) {
-      const std::lock_guard lock(mutex_);
-      head_ = std::exchange(begun_base_, std::nullopt);
-    }
+    if (!head_) FollowNewBase();
     // While a slice cannot be written, no more is read.
-    const bool more = head_ && (pending_bytes_ >= kSliceBytes || ReadLog(*head_));
-    if (pending_bytes_ >= kSliceBytes || Clock::now() >= saved_at_ + kSliceInterval) SaveSlice();
+    const bool more = head_ && (slicer_.full() || ReadLog(*head_));
+    if (slicer_.due()) slicer_.Save();
+    const int64_t latest_ms = slicer_.saved_clock_ms();
+    if (latest_ms != reported_ms_ && !needs_base_ && heads_.empty() && Clock::now() >= report_at_) {
+      Report(reported_ms_ = latest_ms);
+    }
     if (!more) Sleep(stop_.get_token(), kPoll);
+  }
+
+  void FollowNewBase() {
+    const std::lock_guard lock(mutex_);
+    head_ = std::exchange(begun_base_, std::nullopt);
+    if (!head_ || !in_doubt_) return;
+    in_doubt_->next_base = head_->point.position;
+    fillable_.push_back(*std::exchange(in_doubt_, std::nullopt));
   }
 
   // Returns whether more can be read at once.
@@ -115,22 +130,26 @@ class Archiver {
     log_source_.Choose();
     Batch batch = log_source_.ReadAfter(head.point);
     if (batch.entries.empty()) return false;
-    if (batch.last.history != head.point.history) SaveSlice();
-    for (raft::Entry& entry : batch.entries) Append(head, batch.last.history, std::move(entry));
+    slicer_.Append(head, batch);
     if (head.next_base && head.point.position >= *head.next_base) TakeNextHead();
     return batch.more;
   } catch (const Error& error) {
     if (error.code() != Code::kChangeStreamHistoryLost) throw;
-    SaveSlice();
+    slicer_.Save();
+    const bool in_doubt = client::IsHistoryInDoubt(error);
     LogWarning(
-        "the archive has a gap, since {}. The times from {} until the next base cannot be restored",
-        error.what(), FormatInstant(head.time_ms + 1));
+        "the archive has a gap, since {}. The times from {} until the next base cannot be "
+        "restored{}",
+        error.what(), FormatInstant(head.time_ms + 1),
+        in_doubt ? " until that member returns" : "");
+    const std::lock_guard lock(mutex_);
     if (head.next_base) {
+      if (in_doubt) fillable_.push_back(head);
       TakeNextHead();
       return true;
     }
+    if (in_doubt) in_doubt_ = head;
     head_.reset();
-    const std::lock_guard lock(mutex_);
     begun_base_.reset();
     needs_base_ = true;
     ++gaps_;
@@ -138,35 +157,9 @@ class Archiver {
   }
 
   void TakeNextHead() {
-    SaveSlice();
+    slicer_.Save();
     head_ = heads_.front();
     heads_.erase(heads_.begin());
-  }
-
-  void Append(Head& head, uint64_t history, raft::Entry entry) {
-    const std::string_view data = entry.kind == raft::EntryKind::kData ? entry.payload.bytes() : "";
-    const std::optional<Stamp> stamp = effect::StampOf(data);
-    const bool begins_setback = effect::SetbackOf(data) && stamp->wall_ms != stood_ms_;
-    if (begins_setback) SaveSlice();  // See setback.h.
-    if (stamp && !effect::HasLateStamp(data) && stamp->wall_ms != head.time_ms) {
-      if (head.time_ms == stood_ms_) SaveSlice();
-      head.time_ms = stamp->wall_ms;
-    }
-    if (begins_setback) stood_ms_ = stamp->wall_ms;
-    if (pending_.empty()) slice_.before = head.point;
-    slice_.last = head.point = {history, entry.position};
-    slice_.time_ms = head.time_ms;
-    pending_bytes_ += sizeof entry + entry.payload.bytes().size();
-    pending_.push_back(std::move(entry));
-  }
-
-  void SaveSlice() {
-    if (pending_.empty()) return;
-    folder_.AddSlice(slice_, pending_);
-    pending_.clear();
-    pending_bytes_ = 0;
-    saved_at_ = Clock::now();
-    if (!needs_base_ && heads_.empty() && saved_at_ >= report_at_) Report(slice_.time_ms);
   }
 
   // So that the set can raise the alarm even if this process is gone.
@@ -181,6 +174,45 @@ class Archiver {
     LogInfo("the set has not heard how far the archive reaches: {}", error.what());
   }
 
+  // --- The gaps' thread ---
+
+  // Each gap has its turn, until it is filled or every member says that its log is lost.
+  void FillGap() {
+    if (!filling_) {
+      const std::lock_guard lock(mutex_);
+      if (!fillable_.empty()) {
+        filling_ = fillable_.front();
+        fillable_.pop_front();
+      }
+    }
+    if (!filling_) return void(Sleep(stop_.get_token(), kGapRetryPause));
+    Head& head = *filling_;
+    try {
+      gap_source_.Choose();
+      while (head.point.position < head.next_base.value()) {
+        if (gap_slicer_.due()) gap_slicer_.Save();
+        Batch batch = gap_source_.ReadAfter(head.point);
+        if (batch.entries.empty()) Fail(Code::kNotPrimaryOrSecondary, "the member is behind");
+        gap_slicer_.Append(head, batch);
+      }
+      gap_slicer_.Save();
+      LogInfo("filled a gap of the archive, up to {}", FormatInstant(head.time_ms));
+    } catch (const Error& error) {
+      const bool in_doubt = client::IsHistoryInDoubt(error);
+      if (!in_doubt && error.code() != Code::kChangeStreamHistoryLost) throw;
+      gap_slicer_.Save();
+      if (in_doubt) {
+        Sleep(stop_.get_token(), kGapRetryPause);
+        const std::lock_guard lock(mutex_);
+        fillable_.push_back(head);
+      } else {
+        LogWarning("the gap from {} stays, since {}", FormatInstant(head.time_ms + 1),
+                   error.what());
+      }
+    }
+    filling_.reset();
+  }
+
   // --- The bases' thread ---
 
   void KeepBases() {
@@ -189,7 +221,13 @@ class Archiver {
     const Contents::Expired expired = contents.ExpiredAfter(options_.keep.count());
     if (folder_.Remove(expired)) folder_.RemoveUnusedFiles();
     if (needs_base_ || IsBaseDue(contents)) {
-      TakeBase();
+      try {
+        TakeBase();
+      } catch (const Error& error) {
+        // After any other failure, the next try may use those files.
+        if (error.code() == Code::kOutOfDiskSpace) folder_.RemoveUnusedFiles();
+        throw;
+      }
       folder_.RemoveUnusedFiles();
     }
     const Deadline until = Clock::now() + std::min(options_.base_interval / 4, kLongestUpkeepPause);
@@ -261,7 +299,10 @@ class Archiver {
   // A file that an earlier base has is read again, so that its damage does not pass to this one.
   uint64_t FetchFiles(RemoteCheckpoint& checkpoint, const OnBlock& go_on) const {
     const std::map<uint64_t, uint64_t> stored = folder_.StoredFiles();
-    uint64_t fetched = 0;
+    uint64_t fetched = 0, missing = 0;
+    for (const SavedFile& file : checkpoint.files()) {
+      missing += stored.contains(file.identity) ? 0 : file.bytes;
+    }
     for (size_t number = 0; number < checkpoint.files().size(); ++number) {
       SavedFile& file = checkpoint.files()[number];
       if (const auto found = stored.find(file.identity); found != stored.end()) {
@@ -275,6 +316,9 @@ class Archiver {
           LogWarning("{}, so it is fetched again", error.what());
         }
       }
+      // Without a base, the log is of no use.
+      folder_.RequireRoomForBase(std::max(missing, file.bytes), /*spares_log=*/!needs_base_);
+      missing -= stored.contains(file.identity) ? 0 : file.bytes;
       checkpoint.Fetch(number, folder_.BeginFile(file), go_on);
       folder_.AddFile(file);
       fetched += file.bytes;
@@ -291,17 +335,20 @@ class Archiver {
   Source log_source_;
   // A base can be saved before the log that leads to it, so a start may find several to go on from.
   std::vector<Head> heads_;
-  int64_t stood_ms_ = 0;      // The stamps' time in the last setback.
-  std::optional<Head> head_;  // Empty in a gap. It includes the pending entries.
-  Slice slice_;
-  std::vector<raft::Entry> pending_;
-  size_t pending_bytes_ = 0;
-  Clock::time_point saved_at_;
+  std::optional<Head> head_;      // Empty in a gap. It includes the pending entries.
+  std::optional<Head> in_doubt_;  // Where that gap began, if an absent member may fill it.
+  Slicer slicer_{folder_};
+  int64_t reported_ms_ = 0;
   Deadline report_at_;
 
   Source base_source_;
 
-  std::mutex mutex_;  // Held to change the rest.
+  Source gap_source_;
+  std::optional<Head> filling_;
+  Slicer gap_slicer_{folder_};
+
+  std::mutex mutex_;           // Held to change the rest.
+  std::deque<Head> fillable_;  // Each has a next base.
   std::optional<Head> begun_base_;
   std::atomic<bool> needs_base_;  // No finished base leads to the head.
   std::atomic<int> gaps_ = 0;

@@ -1,4 +1,5 @@
-// Keeps an archive of a live set: one thread saves the log, and another takes bases and prunes.
+// Keeps an archive of a live set. One thread saves the log, one takes bases and prunes, and one
+// fills the gaps that an absent member has left.
 //
 // Invariant: all state is in the archive's files, so a kill at any moment costs only time. The log
 // is saved from the moment that a base begins, since a base can take longer than the set keeps it.

@@ -84,6 +84,9 @@ Error Damaged(const fs::path& path) {
           fmt::format("{} is {}", path.string(), fs::exists(path) ? "damaged" : "missing")};
 }
 
+// It is passed over as a damaged file is, and no more: nothing is removed for either.
+Error Unreadable(const Error& error) { return {Code::kDataCorruptionDetected, error.what()}; }
+
 void RequireSize(const fs::path& path, uint64_t bytes) {
   if (!fs::exists(path) || fs::file_size(path) != bytes) throw Damaged(path);
 }
@@ -119,7 +122,14 @@ std::vector<Base> Folder::ScanBases(const OnDamage& on_damage) const {
     std::error_code pruned;
     const uint64_t size = fs::file_size(path, pruned);
     if (!numbers || pruned == std::errc::no_such_file_or_directory) continue;
-    const std::string manifest = member::ReadSmallFile(path, pruned ? 0 : size);
+    std::string manifest;
+    try {
+      manifest = member::ReadSmallFile(path, pruned ? 0 : size);
+    } catch (const Error& error) {
+      if (error.code() != Code::kFileStreamFailed) throw;
+      on_damage(Unreadable(error));
+      continue;
+    }
     if (Checksum(manifest) != numbers->back()) {
       on_damage(Damaged(path));
       continue;
@@ -167,7 +177,18 @@ std::vector<raft::Entry> Folder::ReadSlice(const Slice& slice) const {
 
 void Folder::ReadFile(const SavedFile& file, const OnBlock& on_block) const {
   RequireSize(PathOf(file), file.bytes);
-  if (!Matches(PathOf(file), file, on_block)) throw Damaged(PathOf(file));
+  bool reading = true;
+  try {
+    const auto pass_on = [&](std::string_view block) {
+      reading = false;
+      if (on_block) on_block(block);
+      reading = true;
+    };
+    if (!Matches(PathOf(file), file, pass_on)) throw Damaged(PathOf(file));
+  } catch (const Error& error) {
+    if (reading && error.code() == Code::kFileStreamFailed) throw Unreadable(error);
+    throw;
+  }
 }
 
 void Folder::Prepare() {
@@ -220,6 +241,18 @@ std::map<uint64_t, uint64_t> Folder::StoredFiles() const {
   return checksums;
 }
 
+void Folder::RequireRoomForBase(uint64_t bytes, bool spares_log) const {
+  constexpr uint64_t kMostLogRoom = uint64_t{1} << 30;
+  const fs::space_info disk = fs::space(root_);
+  const uint64_t log_room = spares_log ? std::min(disk.capacity / 20, kMostLogRoom) : 0;
+  // Some file systems, such as those over an object store, report no size.
+  if (disk.capacity == 0 || bytes + log_room <= disk.available) return;
+  Fail(Code::kOutOfDiskSpace,
+       "No space left in {} for a base: it needs {} MiB more, and {} MiB for the log, of {} MiB "
+       "free",
+       root_.string(), bytes >> 20, log_room >> 20, disk.available >> 20);
+}
+
 fs::path Folder::BeginFile(const SavedFile& file) const {
   fs::remove(DraftOf(file));
   return DraftOf(file);
@@ -255,6 +288,9 @@ bool Folder::Remove(const Contents::Expired& expired) const {
 }
 
 void Folder::RemoveUnusedFiles() const {
+  for (const std::string& name : log::Disk::Real().List(root_ / kDrafts)) {
+    if (name.starts_with(kFiles)) fs::remove(root_ / kDrafts / name);
+  }
   bool damaged = false;
   std::set<fs::path> used;
   for (const Base& base : ScanBases([&](const Error&) { damaged = true; })) {

@@ -21,7 +21,7 @@ class Folder {
 
   // Reads the manifests and the names of slices. What it cannot use is left out.
   Contents Scan(const OnDamage& on_damage) const;
-  // These throw for a file that is missing or damaged.
+  // These throw for a file that is missing, damaged or unreadable.
   void CheckSlice(const Slice& slice) const { ReadChecked(slice); }
   std::vector<raft::Entry> ReadSlice(const Slice& slice) const;
   void ReadFile(const SavedFile& file, const OnBlock& on_block) const;
@@ -36,13 +36,15 @@ class Folder {
   void AddSlice(Slice slice, std::span<const raft::Entry> entries) const;
   // The checksums of the bases' files, by identity. Also those of a base that was never finished.
   std::map<uint64_t, uint64_t> StoredFiles() const;
+  // Throws Code::kOutOfDiskSpace unless that many bytes fit, and then perhaps some hours of slices.
+  void RequireRoomForBase(uint64_t bytes, bool spares_log) const;
   // A free path, where the file must be written before AddFile.
   std::filesystem::path BeginFile(const SavedFile& file) const;
   void AddFile(const SavedFile& file) const;
   void AddBase(const Base& base) const;
   // Returns whether a base was among them.
   bool Remove(const Contents::Expired& expired) const;
-  // Removes the files that no manifest names. No base may be under way.
+  // Removes the files that no manifest names, and their drafts. No base may be under way.
   void RemoveUnusedFiles() const;
 
  private:

@@ -63,7 +63,10 @@ RemoteCheckpoint::RemoteCheckpoint(client::Client& client, std::string member, b
 
 RemoteCheckpoint::~RemoteCheckpoint() {
   try {
-    Ask(Command("closeCheckpoint", id_));
+    // The other client may have been told to stop.
+    client::Client client(client_.topology());
+    DespiteOverload(
+        [&] { return client.RunOn(member_, "admin", Command("closeCheckpoint", id_).Finish()); });
   } catch (const std::exception& error) {
     LogInfo("{} will drop its checkpoint by itself: {}", member_, error.what());
   }

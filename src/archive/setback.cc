@@ -8,8 +8,13 @@ namespace {
 
 constexpr int64_t kTwoTicksMs = 3000;
 constexpr int64_t kOutage = INT64_MAX / 2;  // No setback has this size.
+constexpr int64_t kSkewMs = 500;            // Between right clocks, as at a change of leader.
+constexpr int64_t kLongestOutageMs = int64_t{365} * 86'400'000;
+// A setback that ends this long after a time is not examined for it.
+constexpr int64_t kLookAheadMs = 3'600'000;
 
-// The places where the set's clock passed one time.
+// The places where the set's clock passed one time. Any stretch of the log may be the one whose
+// clock was right, so a place is certain only if no other stretch or outage can hold that time.
 class Crossings {
  public:
   Crossings(const Base& base, int64_t time_ms)
@@ -22,20 +27,20 @@ class Crossings {
     const std::optional<Stamp> stamp = effect::StampOf(payload);
     const bool follows_late = std::exchange(late_, effect::HasLateStamp(payload));
     if (!stamp || late_) return;
-    const bool stands = std::exchange(stamp_ms_, stamp->wall_ms) == stamp->wall_ms;
-    const int64_t now_ms = effect::SetbackOf(payload).value_or(stands ? clock_ms_ : stamp_ms_);
-    if (clock_ms_ < time_ms_ && time_ms_ <= now_ms) {
-      const bool shows = now_ms - clock_ms_ <= kLongestStepMs;
-      if (shown_.empty()) {
-        in_doubt_ |= unproved_jump_ms_.has_value();
-        if (!shows) unproved_jump_ms_ = entry.term == term_ ? now_ms - clock_ms_ : kOutage;
-      }
-      if (!shows && skipped_.empty()) skipped_to_ms_ = now_ms;
-      (shows ? shown_ : skipped_).push_back(entry.position - 1);
-      in_doubt_ |= follows_late;
+    const int64_t stood_ms = std::exchange(stamp_ms_, stamp->wall_ms);
+    const int64_t now_ms =
+        effect::SetbackOf(payload).value_or(stood_ms == stamp_ms_ ? clock_ms_ : stamp_ms_);
+    const Step step{.ms = now_ms - clock_ms_,
+                    .follows_late = follows_late,
+                    .may_be_outage = follows_late || entry.term != term_,
+                    .ends_setback = now_ms >= stood_ms - kTwoTicksMs};
+    if (clock_ms_ < time_ms_ && time_ms_ <= now_ms) Cross(step);
+    if (step.ms < -kSkewMs) GoBack(step);
+    if (step.ms > kLongestStepMs) {
+      leap_ms_ = step.ms;
+      jumped_ |= !step.may_be_outage;
+      leapt_since_shown_ = !shown_.empty();
     }
-    if (unproved_jump_ms_ && std::abs(clock_ms_ - now_ms - *unproved_jump_ms_) <= kTwoTicksMs)
-      unproved_jump_ms_.reset();
     reentered_ |= now_ms < skipped_to_ms_;
     clock_ms_ = now_ms;
     term_ = entry.term;
@@ -43,17 +48,20 @@ class Crossings {
 
   // A time that the clock jumped over, and also showed, was when it showed it.
   Position Only() const {
-    const std::vector<Position>& places = shown_.empty() ? skipped_ : shown_;
-    if (shown_.empty() && clock_ms_ < time_ms_) {
+    if (clock_ms_ < time_ms_) {
       Fail(Code::kInvalidOptions,
-           "{} is out of range: the set's clocks went back, and had come to {}",
-           FormatInstant(time_ms_), FormatInstant(clock_ms_));
+           "{} is out of range: the set's clocks went back, and had come to {}. If they were right "
+           "before, restore from a copy of the archive without the slices whose names begin with "
+           "{:011x}",
+           FormatInstant(time_ms_), FormatInstant(clock_ms_), stamp_ms_);
     }
+    const std::vector<Position>& places = shown_.empty() ? skipped_ : shown_;
     if (places.size() != 1 || in_doubt_ || (shown_.empty() && reentered_)) FailUnknown();
     return places.front();
   }
 
-  bool was_shown() const { return !shown_.empty(); }
+  // Whether the clock showed the time, and had not jumped ahead before.
+  bool was_plainly_shown() const { return !shown_.empty() && !shown_after_jump_; }
 
   [[noreturn]] void FailUnknown() const {
     Fail(
@@ -64,16 +72,51 @@ class Crossings {
   }
 
  private:
+  // Of the clock, from one entry with an exact time to the next.
+  struct Step {
+    int64_t ms = 0;
+    bool follows_late = false;
+    bool may_be_outage = false;  // Otherwise at most kLongestStepMs have really passed.
+    bool ends_setback = false;
+  };
+
+  void Cross(const Step& step) {
+    const bool shows = step.ms <= kLongestStepMs;
+    if (shown_.empty()) {
+      in_doubt_ |= unproved_jump_ms_.has_value() || step.follows_late;
+      if (!shows) unproved_jump_ms_ = step.may_be_outage ? kOutage : step.ms;
+      if (!shows && skipped_.empty()) skipped_to_ms_ = clock_ms_ + step.ms;
+      shown_after_jump_ = jumped_;
+    } else if (step.ms < kLongestOutageMs) {
+      in_doubt_ |= step.may_be_outage || !step.ends_setback;
+    }
+    (shows ? shown_ : skipped_).push_back(last_ - 1);
+  }
+
+  void GoBack(const Step& step) {
+    if (unproved_jump_ms_ && std::abs(*unproved_jump_ms_ + step.ms) <= kTwoTicksMs) {
+      unproved_jump_ms_.reset();
+    }
+    // A fast clock may have shown the time, which then really came between these two entries.
+    const int64_t outage_ms = step.may_be_outage ? leap_ms_ + step.ms : 0;
+    const int64_t since_ms = clock_ms_ + step.ms - time_ms_;
+    in_doubt_ |= !shown_.empty() && !leapt_since_shown_ && since_ms >= 0 &&
+                 since_ms <= std::max(outage_ms, kLongestStepMs);
+  }
+
   const int64_t time_ms_;
   Position last_;
   int64_t clock_ms_;
   int64_t stamp_ms_ = 0;
   Term term_ = 0;
-  // A step over the time was an outage, unless one leader made it and a setback of its size
-  // followed.
+  // A step over the time was an outage, unless one leader made it with no pause, and a setback of
+  // its size followed.
   std::optional<int64_t> unproved_jump_ms_;
   int64_t skipped_to_ms_ = 0;
   bool reentered_ = false;  // The clock went back into that step, which may thus have been a jump.
+  int64_t leap_ms_ = 0;     // The last long step ahead.
+  bool leapt_since_shown_ = false;
+  bool jumped_ = false, shown_after_jump_ = false;
   bool late_ = false;
   bool in_doubt_ = false;
   std::vector<Position> shown_, skipped_;
@@ -85,7 +128,8 @@ std::optional<Position> LastBeforeSetbackTime(const Folder& folder, const Conten
                                               const Base& base, int64_t time_ms) {
   const std::vector<const Slice*> log = contents.LogAfter(base.point);
   const int64_t passed_ms = contents.LogAfter(base.point, time_ms).back()->time_ms;
-  std::optional<int64_t> stood_ms;  // The stamps' time in the last setback past `passed_ms`.
+  std::optional<int64_t>
+      stood_ms;  // The stamps' time in the last setback past or near `passed_ms`.
   // Release 0.6.0 noted no setbacks. One shows as a stamp that stands through three slices.
   std::map<int64_t, int> unexplained;
   std::set<int64_t> explained;
@@ -98,7 +142,9 @@ std::optional<Position> LastBeforeSetbackTime(const Folder& folder, const Conten
       has_exact_stamp |= !effect::HasLateStamp(entry.payload.bytes());
       const std::optional<int64_t> setback = effect::SetbackOf(entry.payload.bytes());
       if (setback) explained.insert(stamp_ms);
-      if (setback && *setback < passed_ms) stood_ms = stamp_ms;
+      if (!setback) continue;
+      const bool may_hide_it = *setback < stamp_ms - kSkewMs && *setback < passed_ms + kLookAheadMs;
+      if (*setback < passed_ms || may_hide_it) stood_ms = stamp_ms;
     }
     if (has_exact_stamp && !explained.contains(stamp_ms)) ++unexplained[stamp_ms];
   }
@@ -109,8 +155,31 @@ std::optional<Position> LastBeforeSetbackTime(const Folder& folder, const Conten
   for (const Slice* slice : contents.LogAfter(base.point, stood_ms ? *stood_ms + 1 : time_ms)) {
     for (const raft::Entry& entry : folder.ReadSlice(*slice)) crossings.Add(entry);
   }
-  if (!unexplained.empty() && !crossings.was_shown()) crossings.FailUnknown();
+  if (!unexplained.empty() && !crossings.was_plainly_shown()) crossings.FailUnknown();
   return crossings.Only();
+}
+
+std::vector<Range> RangesSoFar(const Folder& folder, const Contents& contents) {
+  std::vector<Range> ranges = contents.Ranges();
+  if (ranges.empty()) return ranges;
+  const int64_t stamp_ms = ranges.back().latest_ms;
+  const std::vector<const Base*> bases = contents.BasesFor(stamp_ms);
+  if (bases.empty()) return ranges;
+  const std::vector<const Slice*> log = contents.LogAfter(bases.front()->point);
+  std::optional<int64_t> clock_ms;
+  for (size_t i = log.size() - 1; i > 0 && log[i - 1]->time_ms == stamp_ms; --i) {
+    bool has_data = false;
+    for (const raft::Entry& entry : folder.ReadSlice(*log[i])) {
+      if (entry.kind != raft::EntryKind::kData) continue;
+      has_data = true;
+      if (const auto setback = effect::SetbackOf(entry.payload.bytes())) clock_ms = setback;
+    }
+    if (has_data) break;
+  }
+  if (!clock_ms) return ranges;
+  std::erase_if(ranges, [&](const Range& range) { return range.earliest_ms > *clock_ms; });
+  if (!ranges.empty()) ranges.back().latest_ms = std::min(ranges.back().latest_ms, *clock_ms);
+  return ranges;
 }
 
 }  // namespace underway::archive

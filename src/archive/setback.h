@@ -16,4 +16,8 @@ namespace underway::archive {
 std::optional<Position> LastBeforeSetbackTime(const Folder& folder, const Contents& contents,
                                               const Base& base, int64_t time_ms);
 
+// The ranges of `contents`, up to the time that the set's clock showed last. After a setback, the
+// stamps have gone further.
+std::vector<Range> RangesSoFar(const Folder& folder, const Contents& contents);
+
 }  // namespace underway::archive

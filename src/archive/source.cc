@@ -47,7 +47,7 @@ Batch Source::ReadAfter(Point point) {
       if (!history_.IsLost(error)) throw;
       if (!of_leader) continue;
       history_.Reset();
-      Fail(Code::kChangeStreamHistoryLost, "{}", error.what());
+      throw Error(Code::kChangeStreamHistoryLost, error.what(), error.details());
     }
   }
 }

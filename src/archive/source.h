@@ -35,15 +35,19 @@ struct Batch {
 
 class Source {
  public:
-  Source(std::shared_ptr<const client::Topology> topology, SetGuard& guard, std::string preferred)
-      : client_(std::move(topology)), guard_(guard), member_(std::move(preferred)) {}
+  Source(std::shared_ptr<const client::Topology> topology, SetGuard& guard, std::string preferred,
+         std::stop_token stop)
+      : client_(std::move(topology), std::move(stop)),
+        guard_(guard),
+        member_(std::move(preferred)) {}
 
   // Keeps to the member of the last call while that is a follower and has not failed.
   const std::string& Choose();
   void OnFailure() { failed_ = true; }
 
   // From the member last chosen. Throws Code::kChangeStreamHistoryLost if the set has trimmed the
-  // entries after `point`, or has undone that entry.
+  // entries after `point`, or has undone that entry. That error is IsHistoryInDoubt if a member
+  // that may have them has only stayed away.
   Batch ReadAfter(Point point);
 
   client::Client& client() { return client_; }

@@ -6,6 +6,7 @@
 #include "archive/archiver.h"
 #include "archive/instant.h"
 #include "archive/restore.h"
+#include "archive/setback.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/stop_signals.h"
@@ -42,8 +43,9 @@ struct RunArchive : SetOptions {
   }
 
   bool Run() const {
-    const StopSignals signals;
-    archive::Run({directory, Uri(), Hours(keep_hours), Hours(base_hours)},
+    const client::Uri uri = Uri();
+    const StopSignals signals(uri.tls ? OnHangUp::kReloadCertificates : OnHangUp::kDie);
+    archive::Run({directory, uri, Hours(keep_hours), Hours(base_hours)},
                  [&] { return signals.CameWithin(std::chrono::milliseconds(100)); });
     return PrintDone("The archiver has stopped.");
   }
@@ -66,7 +68,12 @@ struct Inspect : CommonOptions {
     ProgressDisplay display;
     const archive::Contents contents =
         reads_files ? archive::Verify(folder, note, ShownOn(display)) : folder.Scan(note);
-    const std::vector<archive::Range> ranges = contents.Ranges();
+    std::vector<archive::Range> ranges = contents.Ranges();
+    try {
+      ranges = archive::RangesSoFar(folder, contents);
+    } catch (const Error& error) {
+      note(error);
+    }
     const std::vector<archive::Range> gaps = contents.Gaps();
     const bool ok = !ranges.empty() && (!reads_files || (problems.empty() && gaps.empty()));
 

@@ -71,8 +71,9 @@ std::string_view FlawOf(bson::View opened, int64_t pin, bool last) {
 
 // Another member may do better. Damage is reported instead, since the operator must hear of it.
 bool IsTheMembersFault(const Error& error) {
-  return client::MayRetry(error) || error.code() == Code::kOperationFailed ||
-         error.code() == Code::kNoSuchKey || error.code() == Code::kConflictingOperationInProgress;
+  const bool is_its_reply = !error.details().empty();
+  return is_its_reply ? error.code() != Code::kDataCorruptionDetected
+                      : client::MayRetry(error) || error.code() == Code::kOperationFailed;
 }
 
 struct Backup : SetOptions {

@@ -148,7 +148,8 @@ struct RunMirror : Check {
   }
   bool Run() const {
     const mirror::Options options{Scope(), !no_users, docs_per_second, consents};
-    const StopSignals signals;
+    const bool tls = client::Uri::Parse(from).tls || client::Uri::Parse(to).tls;
+    const StopSignals signals(tls ? OnHangUp::kReloadCertificates : OnHangUp::kDie);
     std::stop_source stop;
     const std::jthread watcher([&](const std::stop_token& ended) {
       while (!ended.stop_requested()) {

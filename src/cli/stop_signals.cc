@@ -5,6 +5,16 @@
 #include "tls/config.h"
 
 namespace underway::cli {
+namespace {
+
+void ReloadCertificates() try {
+  const bool any = tls::Config::ReloadAll();
+  LogInfo("SIGHUP: {}", any ? "reloaded the certificates" : "there is no certificate to reload");
+} catch (const Error& error) {
+  LogError("SIGHUP: the certificates stay as they were: {}", error.what());
+}
+
+}  // namespace
 
 StopSignals::StopSignals(OnHangUp on_hang_up) {
   sigemptyset(&signals_);
@@ -16,21 +26,15 @@ StopSignals::StopSignals(OnHangUp on_hang_up) {
 
 int StopSignals::Wait() const {
   int signal = 0;
-  while (sigwait(&signals_, &signal) == 0 && signal == SIGHUP) {
-    try {
-      const bool any = tls::Config::ReloadAll();
-      LogInfo("SIGHUP: {}",
-              any ? "reloaded the certificates" : "there is no certificate to reload");
-    } catch (const Error& error) {
-      LogError("SIGHUP: the certificates stay as they were: {}", error.what());
-    }
-  }
+  while (sigwait(&signals_, &signal) == 0 && signal == SIGHUP) ReloadCertificates();
   return signal;
 }
 
 bool StopSignals::CameWithin(std::chrono::milliseconds time) const {
   const timespec wait{time.count() / 1000, time.count() % 1000 * 1'000'000};
-  return sigtimedwait(&signals_, nullptr, &wait) > 0;
+  const int signal = sigtimedwait(&signals_, nullptr, &wait);
+  if (signal == SIGHUP) ReloadCertificates();
+  return signal > 0 && signal != SIGHUP;
 }
 
 }  // namespace underway::cli

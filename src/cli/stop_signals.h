@@ -13,7 +13,7 @@ class StopSignals {
  public:
   explicit StopSignals(OnHangUp on_hang_up = OnHangUp::kDie);
 
-  // Returns the signal. Certificates are reloaded only during this wait.
+  // Returns the signal. Certificates are reloaded only during these waits.
   int Wait() const;
   bool CameWithin(std::chrono::milliseconds time) const;
 

@@ -15,12 +15,27 @@ using namespace std::chrono_literals;
 
 constexpr auto kRetryPause = 25ms;
 constexpr auto kStatusPatience = 20s;
+constexpr auto kUnhealthyPatience = 3s;
+constexpr auto kCopyPatience = 5min;  // A checkpoint waits for a flush.
+
+// Another member could be asked in its place.
+bool CopiesData(bson::View command) {
+  const std::string_view name = command.front().name;
+  return name == "readLog" || name.ends_with("Checkpoint");
+}
 
 // A member that still answers its monitor may have a thread that hangs.
 Deadline DeadlineOf(bson::View command) {
   const std::string_view name = command.front().name;
+  if (name == "closeCheckpoint" && command.Count() == 1) return Clock::now() + kUnhealthyPatience;
+  if (CopiesData(command)) return Clock::now() + kCopyPatience;
   const bool status = name == "listJobs" || name == "replSetGetStatus" || name == "serverStatus";
   return status ? Clock::now() + kStatusPatience : kNoDeadline;
+}
+
+bool IsUnhealthyFollower(const TopologyView& view, const std::string& address) {
+  const auto server = std::ranges::find(view.servers, address, &Server::address);
+  return view.leader && server != view.servers.end() && server->role == Role::kRecovering;
 }
 
 // Throws once waiting for this member has become pointless.
@@ -76,12 +91,17 @@ bson::Document Client::Exchange(const std::string& address, std::string_view dat
   }
   connection->Send(message, Clock::now() + topology_->uri().selection_timeout);
   const Deadline deadline = DeadlineOf(command);
+  const Deadline healthy_by = CopiesData(command) ? Clock::now() + kUnhealthyPatience : kNoDeadline;
   bson::Document reply(connection->Receive([&] {
     CheckStop();
     if (!needs_leader && Clock::now() > deadline) {
       Fail(Code::kExceededTimeLimit, "{} did not answer in time", address);
     }
-    RequireUsable(topology_->Current(), address, needs_leader);
+    const TopologyView view = topology_->Current();
+    if (Clock::now() > healthy_by && IsUnhealthyFollower(view, address)) {
+      Fail(Code::kNotPrimaryOrSecondary, "{} is unhealthy, and does not answer", address);
+    }
+    RequireUsable(view, address, needs_leader);
   }));
   connections_[address] = std::move(connection);
   clock_.Observe(reply);

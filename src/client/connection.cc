@@ -113,10 +113,22 @@ Dialer::Dialer(Uri uri) : uri_(std::move(uri)) {
   if (uri_.tls) tls_ = Trusting(uri_.ca_file);
 }
 
+// A command that keeps running must follow a change of authority. A file that is being replaced
+// may be unreadable for a moment.
+std::shared_ptr<const tls::Config> Dialer::Authorities() const {
+  const std::lock_guard lock(tls_mutex_);
+  try {
+    tls_ = Trusting(uri_.ca_file);
+  } catch (const Error& error) {
+    if (error.code() != Code::kInvalidOptions) throw;
+  }
+  return tls_;
+}
+
 std::unique_ptr<Connection> Dialer::DialAnonymously(const std::string& address) const {
   auto socket = connector_.Connect(address, uri_.connect_timeout);
   KeepAlive(*socket);
-  if (tls_) socket->ConnectTls(*tls_, address, Clock::now() + uri_.connect_timeout);
+  if (uri_.tls) socket->ConnectTls(*Authorities(), address, Clock::now() + uri_.connect_timeout);
   return std::make_unique<Connection>(std::move(socket));
 }
 

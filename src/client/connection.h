@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -63,11 +64,13 @@ class Dialer {
   const Uri& uri() const { return uri_; }
 
  private:
+  std::shared_ptr<const tls::Config> Authorities() const;
   void Authenticate(Connection& connection) const;
 
   Uri uri_;
   tls::Connector connector_;
-  std::shared_ptr<const tls::Config> tls_;
+  mutable std::mutex tls_mutex_;
+  mutable std::shared_ptr<const tls::Config> tls_;
 };
 
 // Throws the failure that a reply reports: its own, a statement's or its write concern's.

@@ -147,8 +147,9 @@ void Service::ReleaseHungClients() {
   if (status.leader.empty() || status.leader == status.self) return;
   ForEachCall([&](int32_t /*operation_id*/, Call& call) {
     const Command* command = call.request().command;
-    const bool local = command != nullptr && command->kind == Kind::kLocal;
-    if (!local && now - call.started() >= kTidyPeriod) call.Sever();
+    const bool needs_disk = command == nullptr || command->kind != Kind::kLocal ||
+                            command->name == "getMore" || command->name == "readCheckpoint";
+    if (needs_disk && now - call.started() >= kTidyPeriod) call.Sever();
   });
 }
 

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/disk_wait.h"
 #include "base/error.h"
 
 namespace underway::log {
@@ -31,7 +32,10 @@ class RealFile final : public File {
     std::string bytes(size, '\0');
     size_t done = 0;
     while (done < size) {
-      const ssize_t result = pread(fd_, bytes.data() + done, size - done, offset + done);
+      constexpr size_t kPartBytes = 1 << 20;  // So that a slow disk is not taken for a hung one.
+      const DiskWait wait;
+      const ssize_t result =
+          pread(fd_, bytes.data() + done, std::min(size - done, kPartBytes), offset + done);
       if (result == 0) break;
       if (result < 0 && errno != EINTR) FailErrno("read " + path_);
       done += std::max<ssize_t>(result, 0);

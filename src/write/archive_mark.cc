@@ -17,7 +17,10 @@ void StageArchiveMark(Draft& draft, int64_t latest_ms) {
 std::optional<int64_t> ArchiveAge(const store::Snapshot& snapshot, int64_t now_ms) {
   const auto record = snapshot.SessionRecord(kArchiveMarkKey);
   if (!record) return std::nullopt;
-  return std::max<int64_t>(0, now_ms - Reader(BodyOfRecord(*record)).Fixed<int64_t>()) / 1000;
+  constexpr int64_t kClockSlackMs = 10'000;
+  const int64_t age_ms = now_ms - Reader(BodyOfRecord(*record)).Fixed<int64_t>();
+  if (age_ms < -kClockSlackMs) return std::nullopt;
+  return std::max<int64_t>(0, age_ms) / 1000;
 }
 
 }  // namespace underway::write

@@ -17,7 +17,8 @@ class Draft;
 
 // 0 deletes the record.
 void StageArchiveMark(Draft& draft, int64_t latest_ms);
-// In seconds. Nothing if the set has no archive. It may read the disk.
+// In seconds. Nothing if the set has no archive, or the clocks have gone back past the mark.
+// It may read the disk.
 std::optional<int64_t> ArchiveAge(const store::Snapshot& snapshot, int64_t now_ms);
 
 }  // namespace underway::write

@@ -1,5 +1,6 @@
 """Neither a wrong clock nor a restart of the archiver makes a restore miss a write."""
 
+import datetime
 import time
 
 import pytest
@@ -71,6 +72,89 @@ def test_an_outage_is_not_taken_for_a_jump_that_a_setback_undid(make_set, tmp_pa
         members.client.shop.notes.insert_one({})
         archive.reach()
     assert "cannot tell when" in archive.refusal(during)
+
+
+@pytest.mark.timed
+def test_a_freeze_is_not_taken_for_a_jump_that_a_setback_undid(make_set, tmp_path):
+    members, member = one_member_with_a_clock(make_set)
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        member.pause()
+        time.sleep(6)
+        during = instant()
+        member.resume()
+        members.client.shop.notes.insert_one({})
+        after = instant()
+        members.client.shop.other.insert_one({})
+        archive.reach()
+        assert notes(archive.restore(make_set, during)) == []
+        assert len(notes(archive.restore(make_set, after))) == 1
+        shift_clock(member, -7)
+        members.client.shop.notes.insert_one({})
+        archive.reach()
+    assert "cannot tell when" in archive.refusal(during)
+
+
+def shifted(seconds):
+    later = datetime.datetime.fromisoformat(instant()) + datetime.timedelta(seconds=seconds)
+    return later.isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+def show_a_false_time(members, archive, ahead):
+    """The clock is ahead for one write. Returns a time that it shows meanwhile."""
+    shift_clock(members.members[0], ahead)
+    members.client.shop.other.insert_one({})
+    shown = shifted(ahead)
+    members.client.shop.other.insert_one({})
+    wait_until(lambda: archive.status()["latest"] >= shown, "the false time to be saved")
+    return shown
+
+
+def test_a_time_that_only_a_fast_clock_has_shown_is_out_of_range(make_set, tmp_path):
+    members, member = one_member_with_a_clock(make_set)
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        shown = show_a_false_time(members, archive, 3600)
+        shift_clock(member, 0)
+        members.client.shop.notes.insert_one({})
+        wait_until(lambda: archive.status()["latest"] <= instant(), "the right time")
+    assert "out of range" in archive.refusal(shown)
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("stopped", ["after the setback", "for the setback"])
+def test_a_time_in_an_outage_is_not_where_a_fast_clock_showed_it(make_set, tmp_path, stopped):
+    members, member = one_member_with_a_clock(make_set)
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        shown = show_a_false_time(members, archive, 8)
+        time.sleep(4 if stopped == "for the setback" else 0)
+        if stopped == "after the setback":
+            shift_clock(member, 0)
+        members.client.shop.notes.insert_one({})
+        member.stop()
+        shift_clock(member, 0)
+        wait_until(lambda: instant() > shown, "that time")
+        members.start().client.shop.other.insert_one({})
+        wait_until(lambda: archive.status()["latest"] > shifted(-3), "the archive")
+        end = shifted(5)
+        wait_until(lambda: archive.reach() > end, "the stamps to move again")
+    assert "cannot tell when" in archive.refusal(shown)
+
+
+def test_an_archive_claims_no_time_that_has_not_come(make_set, tmp_path):
+    members, member = one_member_with_a_clock(make_set)
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        shift_clock(member, 3600)
+        members.client.shop.notes.insert_one({})
+        wait_until(lambda: archive.status()["latest"] > instant(), "the wrong time")
+        shift_clock(member, 0)
+        wait_until(lambda: archive.status()["latest"] <= instant(), "the right time")
+        at = archive.reach()
+    assert archive.status()["latest"] <= instant()
+    assert len(notes(archive.restore(make_set, at))) == 1
+
+    def age():
+        return members.client.admin.command("listJobs").get("archiveAgeSeconds")
+
+    wait_until(lambda: age() != 0, "an age that rises, or none")
 
 
 def test_a_setback_under_0_6_0_is_still_refused_after_the_upgrade(

@@ -5,6 +5,7 @@ import ssl
 from codecs import BOM_UTF8
 
 import pytest
+from archive_tools import Archive
 from harness import underway, wait_until
 from locked_set import key_flags, tls_flags
 
@@ -123,3 +124,17 @@ def test_the_key_is_changed_with_every_member_in_touch_throughout(make_set, tmp_
     member.flags = ["--key-file", old]
     member.start()
     wait_until(lambda: "different key" in member.log(), "the old key to be refused")
+
+
+@pytest.mark.parametrize("reloads", [False, True])
+def test_an_archiver_follows_a_change_of_authority(make_set, tmp_path, reloads):
+    path = tmp_path / "member.pem"
+    members = make_set(1, tls_flags(path), client_options={"tlsCAFile": str(path)})
+    with Archive(tmp_path / "archive", f"{members.uri}&tls=true&tlsCAFile={path}") as archive:
+        members.members[0].stop()
+        tls_flags(path)
+        if reloads:
+            archive.process.send_signal(signal.SIGHUP)
+            wait_until(lambda: "reloaded" in archive.log(), "the reload")
+        members.members[0].start(wait=False)
+        archive.reach()

@@ -4,6 +4,7 @@
 // While it holds "hang TEXT", their syncs do not return. While it holds "read TEXT", their reads
 // fail, and with "sect TEXT" only reads of their middle byte. With "tiny TEXT", the disk that holds
 // a directory reports 16 MiB free. With "drip TEXT", their tables are read at 4 MB/s.
+// With "stop TEXT", reads of the log's kind, by pread, do not return.
 // With "thin TEXT", one writeback of a table finds no space, and its bytes are lost. That fault
 // removes the file that names it.
 #define _GNU_SOURCE
@@ -76,6 +77,7 @@ int statvfs(const char* path, struct statvfs* disk) {
 }
 
 ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
+  while (Fails("stop", fd, 0)) usleep(1000);
   return Fails("read", fd, EIO) ? -1 : NEXT(pread)(fd, bytes, size, offset);
 }
 

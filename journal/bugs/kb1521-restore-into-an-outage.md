@@ -1,0 +1,15 @@
+# KB1521: a restore to a time in an outage ended where a fast clock had shown that time
+
+**Found by** a model-run tester of the operator's tools.
+
+**How it showed.** The restore exited 0 with 1 of 101 documents. The same tester saw restores end a few seconds early just after clocks were put right.
+
+**Cause.** A long step over the time was taken for a jump with no proof, if a showing came before it. And the time could really lie between the two entries of a setback,
+where the clock does not pass it at all.
+
+**Fix.** A later step is a jump only if one leader made it without a pause and it ends the setback, or if it is over a year long, as after a boot in 1970. A showing is also
+in doubt if a setback ends within 5 s after the time, or within the outage that an earlier jump implies, unless the clock jumped ahead in between.
+
+**Test.** `test_a_time_in_an_outage_is_not_where_a_fast_clock_showed_it`.
+
+**Cost.** If clocks were wrongly set back and a restart put them right, the times that the setback spanned are refused for good.
