@@ -9,6 +9,8 @@
 namespace underway::write {
 namespace {
 
+constexpr std::chrono::milliseconds kHeldBackRetry{50};
+
 std::vector<std::string> Redefined(const catalog::Catalog& before, const catalog::Catalog& after,
                                    const std::optional<catalog::Change>& change) {
   std::vector<std::string> names;
@@ -35,9 +37,13 @@ void ChangeQueue::Add(catalog::Change change, std::function<void(ChangeOutcome)>
 }
 
 void ChangeQueue::AddChosen(Writer::Choose choose, std::function<void(ChangeOutcome)> done) {
+  Enqueue({services_.replica.WritableTerm(), std::move(choose), std::move(done)});
+}
+
+void ChangeQueue::Enqueue(Task task) {
   {
     const std::lock_guard lock(mutex_);
-    waiting_.push_back({services_.replica.WritableTerm(), std::move(choose), std::move(done)});
+    waiting_.push_back(std::move(task));
     if (std::exchange(busy_, true)) return;
   }
   Next();
@@ -88,6 +94,11 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
       outcome.error = refusal;
     }
     if (!outcome.applied.changed) return Reply(task, std::move(outcome), false);
+    if (services_.definition_holds.HoldsBack(*change)) {
+      // Other changes pass it meanwhile.
+      services_.timer.After(kHeldBackRetry, [this, task] { Enqueue(task); });
+      return Next();
+    }
     entry.body = *change;
     entry.outcome = OutcomeOf(*change, snapshot->catalog(), after);
   }

@@ -29,6 +29,7 @@ class ChangeQueue {
     std::function<void(ChangeOutcome)> done;
   };
 
+  void Enqueue(Task task);
   void Run(const Task& task, Clock::time_point since);
   void Reply(const Task& task, ChangeOutcome outcome, bool logged);
   void Next();

@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kBatchBytes = 256 << 10;
 constexpr size_t kBatchStatements = 512;
 constexpr int kOptimisticRounds = 3;
+constexpr int kRestartsBeforeHold = 2;
 // Of the edits that the commit of pieces carries itself.
 constexpr size_t kMaxCommitWeight = 4 << 20;
 // Applying a patch to a larger document would hold small writes up for milliseconds.
@@ -38,6 +39,15 @@ size_t BytesInReply(const StatementResult& result) {
                         : kUpsertedBytes + id.bytes().size();
 }
 
+// Release 0.5.2 fails on a failing branch of such an expression, though another branch decides.
+bool IsAlternatives(bson::Value expression) {
+  if (!expression.is(bson::Type::kDocument) || expression.AsView().empty()) return false;
+  const auto [name, operands] = expression.AsView().front();
+  return name == "$or" ||
+         (name == "$and" && operands.is(bson::Type::kArray) &&
+          std::ranges::any_of(operands.AsView(), IsAlternatives, &bson::Element::value));
+}
+
 // An operator within `value` that release 0.5.2 lacks, or nothing. $text needs an index that it
 // lacks too.
 std::string_view NewOperatorIn(bson::Value value) {
@@ -47,6 +57,7 @@ std::string_view NewOperatorIn(bson::Value value) {
   if (!value.is(bson::Type::kDocument) && !value.is(bson::Type::kArray)) return {};
   for (const bson::Element& field : value.AsView()) {
     if (std::ranges::count(kNames, field.name) != 0) return field.name;
+    if (field.name == "$expr" && IsAlternatives(field.value)) return "$or at the top of $expr";
     if (const std::string_view name = NewOperatorIn(field.value); !name.empty()) return name;
   }
   return {};
@@ -204,6 +215,7 @@ std::optional<Error> Execution::RefusalOfJob() const {
 
 // Only the job knows what it has changed, so it answers a kill or a time limit itself.
 void Execution::RunAsJob(catalog::CollectionId collection) {
+  restarts_ = {};
   if (!TryHold()) return Finish(std::nullopt);
   const uint64_t digest = TurnDigest(request_.statements[outcome_.results.size()]);
   services_.statement_turns.Bind(turn_, digest, collection);
@@ -243,6 +255,7 @@ void Execution::Finish(std::optional<Error> error) {
     return Confirm();
   }
   ++services_.ended;
+  restarts_ = {};
   services_.statement_turns.End(turn_);
   if (listed_ != 0) services_.statement_turns.Unlist(listed_);
   if (!TryHold()) return done_({});
@@ -397,6 +410,7 @@ bool Execution::Step(Draft* offered) {
       if (draft.borrows()) return false;
       searches_ = true;
       if (in_batch_pool_) throw TooLongForInline{};
+      NotePlannedUnder(rules);
       Planned planned{std::move(action), draft.basis().snapshot->position()};
       RunPlanned(draft, planned);
       return false;
@@ -424,6 +438,7 @@ bool Execution::Fills(size_t bytes, size_t statements) const {
 }
 
 void Execution::Keep(std::vector<StatementResult> results) {
+  restarts_ = {};
   for (const StatementResult& result : results) {
     error_bytes_ += result.error ? BytesOf(*result.error) : 0;
     reply_bytes_ += BytesInReply(result);
@@ -459,6 +474,13 @@ bool Execution::TakeRemembered(Draft& draft) {
     Keep(std::move(*results));
   }
   return true;
+}
+
+void Execution::NotePlannedUnder(const std::shared_ptr<const Rules>& rules) {
+  const std::shared_ptr<const Rules> earlier = std::exchange(restarts_.rules, rules);
+  if (earlier && earlier != rules && ++restarts_.count == kRestartsBeforeHold) {
+    restarts_.hold = services_.definition_holds.Take(request_.ns);
+  }
 }
 
 // A statement that keeps losing to other writers locks them out, unless it is short: then one of

@@ -72,6 +72,7 @@ class Execution final : public Resumable {
   void Keep(std::vector<StatementResult> results);
   void StageResults(Draft& draft, std::span<const StatementResult> results) const;
   bool TakeRemembered(Draft& draft);
+  void NotePlannedUnder(const std::shared_ptr<const Rules>& rules);
   void RunPlanned(Draft& draft, Planned& planned, PieceWriter* piece_writer = nullptr);
   bool Refresh(Draft& draft, Planned& planned, bool lock);
   bool SendPass(Draft& draft, Planned& planned, PieceWriter& piece_writer);
@@ -113,6 +114,12 @@ class Execution final : public Resumable {
   bool in_large_pool_ = false;
   bool was_outrun_ = false;  // Then its drafts follow.
   int lost_commits_ = 0;     // Of this statement.
+  // Of this statement's searches.
+  struct Restarts {
+    std::shared_ptr<const Rules> rules;  // Of the last.
+    int count = 0;
+    DefinitionHolds::Hold hold;
+  } restarts_;
 };
 
 }  // namespace underway::write

@@ -7,6 +7,7 @@
 #include "runtime/fair_queue.h"
 #include "runtime/timer.h"
 #include "write/changes.h"
+#include "write/definition_holds.h"
 #include "write/disk_room.h"
 #include "write/options.h"
 #include "write/pacer.h"
@@ -45,6 +46,7 @@ struct Services {
   Pool& pool;
   const Options options;
   Sequencer sequencer{store, replica, options};
+  DefinitionHolds definition_holds;
   ChangeQueue changes{*this};
   StatementJobs statement_jobs{*this};
   StatementTurns statement_turns;

@@ -10,6 +10,10 @@ LEAST = {"$minN": {"n": 1, "input": [1]}}
 NEW = {
     "$jsonSchema": {"filter": {"$or": [{"$jsonSchema": {"required": ["n"]}}]}, "update": ADD_ONE},
     "$minN": {"filter": {}, "update": [{"$set": {"n": {"$sum": ["$n", {"$first": LEAST}]}}}]},
+    "$or at the top of $expr": {
+        "filter": {"$expr": {"$or": [{"$gte": ["$n", 0]}, "$absent"]}},
+        "update": ADD_ONE,
+    },
     "a collation": {"filter": {}, "update": ADD_ONE, "collation": CASELESS},
 }
 
