@@ -34,10 +34,12 @@ Storing each index's position was rejected: it misses the disk that was saved la
 delay every holder's vote. The simulator found two endless waits in the first draft: under a leader that lacks the index and does not hand over, and
 after a copy so short that the leader never saw it.
 
-**Limits.** A member that is away counts as a holder unless this leader has seen it lack an index. If it was late, and returns without a restart, the
-index stays on a minority until one of the two has built it. That takes an old disk and another fault at once
-(`tests/known/test_old_disk_beside_a_pause.py`). The same follows if a leader
-without the index does not hand over to a holder within 3 s.
+**A member that is away** counted as a holder unless this leader had seen it lack an index. So a new leader took a late, paused member for one. It now counts only
+if this leader has heard that it had its indexes. `test_a_majority_of_healthy_members_has_a_unique_index_after_a_late_one_was_paused` failed without this. A late member
+that restarts just after a failover may therefore copy a store where it would have built the index.
+
+**Limits.** The index can still be on a minority for a while, if a copy for it is given up, or a leader without it does not hand over within 3 s. Inserts then go on
+while any holder is in reach, since the leader [borrows the index](../design/borrowed-indexes.md).
 
 **Tests.** `test_a_set_that_grows_keeps_a_unique_index_on_a_majority` and `test_inserts_go_on_when_the_leader_dies_after_a_follower_was_wiped`
 failed without the fix. `Membership.AJoinerGetsItsVoteOnceItHasTheUniqueIndexes` covers the promotion, and the simulator has both paths.

@@ -32,13 +32,14 @@ Answer Leader::JudgeIndexes(Peer& asker) {
   bool may_have_source = is_source;
   for (const Peer* voter : voters_) {
     if (voter == &asker || (voter->LacksIndexes() && !voter->copies())) continue;
+    if (!voter->live() && voter->progress().equipped_at == 0) continue;  // It has never said.
     ++(voter->progress().equipped_at >= question.position ? holders : unknown);
     may_have_source |= voter->live();
   }
   const size_t voters = voters_.size() + self_votes_;
   const size_t enough = voters - MajorityOf(voters) + 1;  // For every majority to have one.
   if (holders >= enough || holders + unknown == 0) return Answer::kServe;
-  // One that is away gets the benefit of the doubt. If it starts without an index, it asks too.
+  // One that went away with its indexes is taken to have them. If it starts without, it asks too.
   if (holders + unknown >= enough || !may_have_source || !HasQuorumWithout(asker)) {
     const uint64_t waited = asker.progress().reports_of_lack * node_.limits().heartbeat_ticks;
     return waited >= node_.limits().lag_ticks ? Answer::kServe : Answer::kNone;

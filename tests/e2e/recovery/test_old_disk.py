@@ -3,7 +3,7 @@
 import pymongo
 import pytest
 from harness import wait_until
-from job_tools import BY_SERIAL, Invoices
+from job_tools import BY_SERIAL, Invoices, make_leader
 from pymongo.errors import DuplicateKeyError
 
 
@@ -73,3 +73,28 @@ def test_a_majority_of_the_members_that_have_caught_up_has_the_index(make_set, c
         invoices.collection.insert_one({"serial": "new"})
     with pytest.raises(DuplicateKeyError):
         invoices.collection.insert_one({"serial": "new"})
+
+
+def test_a_majority_of_healthy_members_has_a_unique_index_after_a_late_one_was_paused(make_set):
+    members = make_set(5)
+    invoices = Invoices(members, count=4000)
+    members.wait_until_caught_up()
+    first = members.leader()
+    second, restored, late, paused = members.followers()
+    restored.stop()
+    old = restored.copy_dir()
+    members.start()
+    paused.kill()
+    invoices.commit_without(late, BY_SERIAL)
+    members.wait_until_healthy()
+
+    paused.pause()
+    restored.stop()
+    make_leader(members, second if members.leader() is first else first)
+    restored.clear_mark()
+    restored.restore_dir(old)
+    restored.start()
+    members.wait_until_caught_up()
+    paused.resume()
+    members.wait_until_healthy()
+    assert sum("by_serial" in invoices.index_names(member) for member in members.members) >= 3
