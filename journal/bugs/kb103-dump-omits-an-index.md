@@ -22,3 +22,8 @@ that asks which indexes are ready. That answer is fixed by the design, so no ser
 
 A later check found that a default client of the whole set missed an acknowledged index in 96 of 96 listings on a late leader, which breaks P3. Now every leader read waits as a dump does.
 A program that polls for readiness uses a secondary read preference or `$indexStats`. The test is in `test_late_listings.py`.
+
+## Still open
+
+Under a secondary read preference a follower still lists only what is ready on it. Waiting there too is a change of one line. It was not made, since the manual of 0.6.0 promises that list, and
+programs poll it to learn when a member is ready. They would get error 262 after 12 s. A backup script can pass `committed: true`. `test_a_follower_lists_every_committed_index_or_fails` shows it.

@@ -1,10 +1,11 @@
-# KB1403 (rank 3). One idle cursor on one follower stops a migration in place on every member
+# KB1403: one idle cursor stopped a migration in place on every member
 
-This bug is open. What follows is the account of the model-run tester that found it, whose script is not in the project. The cause comes from reading.
+**Found by** a model-run tester of release 0.6.0.
 
-- **What happens.** In a set of three, a follower with an open cursor, on any collection, gets the turn and waits for the cursor. It keeps the turn, so the others say "waiting for this member's turn". After 90 s no majority had
-  migrated, and in one run no member. By reading it lasts as long as the cursor, which is 10 minutes if idle, and up to 12 hours for a slow export.
-- **Promise.** M6: "The others pass a down, full or stuck member after 10 to 20 s, either way." MP6 lets only that member wait. This is lead 5 of `builds/FINDS.md`.
-- **Cause.** `DecideAside` (`src/coordinator/aside.cc`) takes a turn back only when its holder no longer wants it. `StepAside::AwaitReaders` gives up and serves again, but `wants_aside` stays set.
-- **Suggested fix.** Withdraw `wants_aside` while the attempt is given up, or the member is being copied.
-- **Script.** `cursor_holds_every_turn.py` (needs root). It showed in 2 of 2 runs. The control closes the cursor, and passed.
+**How it showed.** A follower with an open cursor got the turn, and waited for the cursor. The others said "waiting for this member's turn" for as long as it lasted.
+
+**Cause.** The member served again after a few seconds, but went on asking for the turn, so the leader never took it back.
+
+**Fix.** A member does not ask while it waits for a long cursor, a backup or a copy. It asks again once those have ended.
+
+**Test.** `test_the_others_pass_a_member_that_waits_for_a_cursor`.

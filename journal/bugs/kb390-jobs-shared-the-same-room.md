@@ -14,5 +14,6 @@ begun, less what its checkpoint holds. A job that an operator has paused claims 
 
 **Cost.** On a disk without room for both, a job waits for an earlier one, even if that has a low rate limit. Its `note` says so.
 
-**Left as it was.** Jobs that have begun can still all pause: if an estimate was too low, if data grows, or if a paused job is resumed. Aborting one, or adding space,
-lets the others go on. Discarding one unasked would lose its work whenever another program filled the disk for a moment.
+**Jobs that have begun** could still all pause, if an estimate was too low, data grew, or a paused job was resumed. Each plan now orders them, builds first and then by what
+they still need, and a job goes on only if it fits beside those before it. A build's need is projected from its runs so far. No job loses its work.
+`JobsThatHaveOutgrownTheirRoomEndOneAfterAnother` shows it. A job for which even the whole free disk is too small waits for space, as the manual says.

@@ -12,5 +12,6 @@
 
 **Cost.** Fewer jobs run at once on a tight disk.
 
-**Left as it was.** A lone job needs no slack, or some that fit would never begin. So it can begin and then wait for space, as the finder saw once on a disk of 2.5 times the data.
-`tests/known/test_job_space.py` shows it with a build whose estimate misses the long keys of one document in ten. With a larger disk that build ends.
+**A lone job** needs no slack, or some that fit would never begin. It could begin and then wait for space, when its estimate went by the median of 16 documents and missed the long keys of
+one in ten. The estimate now takes the median of 16 places, with up to 30 documents at each, so one odd place still cannot keep a build from beginning.
+`test_a_lone_job_that_has_begun_does_not_wait_for_space` failed without this. Keys that are rarer than that are still missed. The build then waits, and keeps its work.

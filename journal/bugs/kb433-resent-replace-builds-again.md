@@ -17,3 +17,5 @@ whether its predecessor answered, and rebuilds. Logging each answer would close 
 A first version took every replacement that a new leader inherited for unanswered. It left out a later, deliberate rebuild (KB821).
 
 **Test.** `test_repeated_replacements.py`.
+
+`test_a_replace_that_timed_out_is_joined_under_the_next_leader` is the expected failure for what remains.

@@ -13,3 +13,7 @@ A member that reported the index and is merely down still counts. Otherwise a re
 **Test.** `test_a_member_that_has_lost_its_disk_counts_only_once_it_has_the_index_again` failed without the fix.
 
 **Cost.** A `commitQuorum` above a majority may wait for a restarted member to recover, even if its disk is whole.
+
+**The rest.** A member that was down still counted, though its disk might be gone. A member now counts only while it is in reach, and by a report that came
+after the request. `test_a_member_that_is_away_does_not_count_since_it_may_have_lost_its_disk` failed without this. So a repeated `createIndexes` with such a quorum takes up to a second, and
+waits through an outage until its `maxTimeMS`.

@@ -14,3 +14,6 @@ began again from 65%. No answer was wrong.
 only thing that frees any. The build, which costs a few percent of a migration, starts again in that case.
 
 **Test.** `test_a_build_that_waits_for_space_holds_up_a_migration`.
+
+**Still open.** The restart after two minutes remains, and `test_a_build_that_waits_for_space_keeps_its_work` shows it. Without it neither job ends, and their side buffers grow until both
+are discarded, which loses far more. The build's runs cannot be kept, since each entry ends with the document's key in the old format.

@@ -14,3 +14,6 @@ verdict, the comparison and the replay also scale their charge to the documents 
 
 The rest is paced by the scheduler, like any job without a limit. The verdict keeps its count in its checkpoint. The replay counts again after a restart, but
 a larger backlog lowers the weight of each change, so it still gains.
+
+**What this leaves of the promise.** The manual says that a limit applies to each phase. What was written during the job is worked through faster than that, even if the writes have stopped
+(`test_a_verdict_keeps_to_its_limit_after_a_burst_of_inserts`). While inserts outrun the limit, no phase that must see them all can both keep to it and end.

@@ -45,7 +45,8 @@ void AwaitCommitQuorum(Call& call, std::vector<catalog::JobId> jobs, int64_t ask
     const int64_t wanted = call.service().commit_quorums().Get(job, asked, call.started());
     // Removing a member that is gone for good ends the wait for it.
     job::Engine& engine = call.member().jobs();
-    if (wanted != 0 && engine.CountReady(job) < std::min(wanted, Voters(call))) return false;
+    if (wanted != 0 && engine.CountReady(job, call.started()) < std::min(wanted, Voters(call)))
+      return false;
     engine.open_builds().NoteAnswered(job);
     return true;
   });

@@ -75,11 +75,13 @@ std::vector<std::string> NamesToPrepare(const Call& call) {
 }
 
 // Of indexes that one of `jobs` built.
-void PrepareAll(Call& call, std::vector<std::string> names, const std::vector<catalog::JobId>& jobs,
-                const Call::Step& next) {
+void PrepareAll(Call& call, catalog::CollectionId id, std::vector<std::string> names,
+                const std::vector<catalog::JobId>& jobs, const Call::Step& next) {
   if (names.empty()) return next(call);
   call.set_snapshot(call.member().store().Current());
-  const store::CollectionView& collection = call.Collection(call.request().Namespace());
+  const store::CollectionView* renamed = call.snapshot()->FindCollection(id);
+  if (renamed == nullptr) Fail(Code::kIndexBuildAborted, "the collection was dropped");
+  const store::CollectionView& collection = call.Collection(renamed->definition().ns);
   const catalog::Index* index = collection.definition().FindIndex(names.back());
   if (index == nullptr || std::ranges::count(jobs, index->job) == 0) {
     Fail(Code::kIndexBuildAborted, "the index '{}' was dropped or replaced", names.back());
@@ -89,8 +91,9 @@ void PrepareAll(Call& call, std::vector<std::string> names, const std::vector<ca
   const Error deposed(Code::kInterruptedDueToReplStateChange,
                       "this member no longer leads; send the request again to set prepareUnique");
   if (!IsReady(collection, *index)) throw Error(deposed);
-  PrepareUnique(call, collection.definition(), *index, deposed,
-                [=](Call& call, const catalog::Applied&) { PrepareAll(call, names, jobs, next); });
+  PrepareUnique(
+      call, collection.definition(), *index, deposed,
+      [=](Call& call, const catalog::Applied&) { PrepareAll(call, id, names, jobs, next); });
 }
 
 // For a request to build an index again as its caller last read it.
@@ -173,9 +176,10 @@ void AfterStartMarker(Call& call, const catalog::Applied& applied, int64_t index
   const Call::Step await_quorum = [all, quorum](Call& call) {
     AwaitCommitQuorum(call, all, quorum);
   };
-  AwaitJobs(call, std::move(unfinished), applied, [all, await_quorum](Call& call) {
-    PrepareAll(call, NamesToPrepare(call), all, await_quorum);
-  });
+  AwaitJobs(call, std::move(unfinished), applied,
+            [id = collection->definition().id, all, await_quorum](Call& call) {
+              PrepareAll(call, id, NamesToPrepare(call), all, await_quorum);
+            });
 }
 
 // Whether a request to replace an index by its own definition repeats one that has not succeeded.
@@ -190,7 +194,8 @@ bool RepeatsReplacement(Call& call, const catalog::Collection* collection,
   const auto named = [&](const catalog::Index& retired) { return retired.spec.name == spec.name; };
   job::Engine& jobs = call.member().jobs();
   return jobs.open_builds().IsUnansweredReplacement(index->job) ||
-         (std::ranges::any_of(collection->retired, named) && jobs.CountReady(index->job) < quorum);
+         (std::ranges::any_of(collection->retired, named) &&
+          jobs.CountReady(index->job, {}) < quorum);
 }
 
 void CreateIndexes(Call& call) {

@@ -64,7 +64,9 @@ struct VerdictCheckpoint {
 struct Digest {
   uint64_t count = 0;
   uint64_t documents = 0;  // Their checksums.
-  uint64_t keys = 0;       // Checksums of the documents' keys, which format 2's ids must also name.
+  // Checksums of the new documents' keys, which format 2's ids must also name. Of the old
+  // documents, the bytes by which they will grow, if that is measured.
+  uint64_t keys = 0;
 
   bool operator==(const Digest&) const = default;
 };

@@ -3,13 +3,17 @@
 #include <lz4.h>
 
 #include <algorithm>
-#include <random>
 #include <span>
 
 namespace underway::job {
 namespace {
 
 constexpr std::chrono::minutes kSampleLife{10};
+// Each new measure takes the member out of service, so it is due only if a delete may have helped.
+constexpr std::chrono::hours kMeasureLife{1};
+constexpr double kShrunkShare = 0.9;
+constexpr size_t kMixedDocuments = 256;
+constexpr size_t kUsualKeyBytes = 1 << 20;  // Of one document in one index.
 constexpr size_t kPlaces = 128;
 constexpr size_t kMostSampleBytes = 16 << 20;  // Of documents and their keys.
 constexpr size_t kBlockBytes = 8 << 10;        // As in a table of documents.
@@ -17,18 +21,33 @@ constexpr size_t kTableEntryBytes = 8;         // Lengths, a tag and a filter's 
 // In format 1, neighbours in an index share more of their ids.
 constexpr size_t kUnsharedIdBytes = 4;
 
+size_t CompressedBytes(const std::string& block) {
+  const int size = static_cast<int>(block.size());
+  std::string out(LZ4_compressBound(size), '\0');
+  return LZ4_compress_default(block.data(), out.data(), size, static_cast<int>(out.size()));
+}
+
 double CompressedBytes(std::span<const std::string> documents) {
   size_t total = 0;
-  std::string block, out;
+  std::string block;
   for (const std::string& document : documents) {
     block += document;
     if (block.size() < kBlockBytes && &document != &documents.back()) continue;
-    const int size = static_cast<int>(block.size());
-    out.resize(LZ4_compressBound(size));
-    total += LZ4_compress_default(block.data(), out.data(), size, static_cast<int>(out.size()));
+    total += CompressedBytes(block);
     block.clear();
   }
   return static_cast<double>(total);
+}
+
+// None if they are too costly to make. Large ones are made by one thread at a time, for the memory.
+std::optional<size_t> CountEntries(const store::TargetFunction& function, bson::View document,
+                                   const store::DocumentKey& key, store::Entries& usual) {
+  if (function.Generate(document, key, usual, kUsualKeyBytes)) return usual.size();
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  store::Entries large;
+  if (!function.Generate(document, key, large, store::kMaxEntryBytes)) return std::nullopt;
+  return large.size();
 }
 
 // Format 2 has a table of ids, and repeats the cluster key there and in every other entry.
@@ -42,10 +61,8 @@ size_t NewKeyBytes(const store::CollectionView& collection, bson::View document)
   store::Entries entries;
   for (const store::BoundTarget& bound : collection.targets()) {
     if (!bound.live || bound.target.kind == store::TargetKind::kIds) continue;
-    if (!bound.function->Generate(document, key, entries, store::kMaxEntryBytes)) {
-      return store::kMaxEntryBytes;
-    }
-    bytes += entries.size() * (key.cluster().size() + kUnsharedIdBytes);
+    const std::optional<size_t> count = CountEntries(*bound.function, document, key, entries);
+    bytes += count ? *count * (key.cluster().size() + kUnsharedIdBytes) : store::kMaxEntryBytes;
   }
   return bytes;
 }
@@ -58,6 +75,37 @@ uint64_t LiveBytes(const store::CollectionView& collection) {
     bytes += collection.snapshot().StoredBytes(target.prefix);
   }
   return bytes;
+}
+
+GrowthMeter::GrowthMeter(const store::CollectionView& collection)
+    : collection_(collection), random_(collection.definition().id) {}
+
+void GrowthMeter::Add(bson::View document) {
+  key_bytes_ += NewKeyBytes(collection_, document);
+  const std::string_view bytes = document.bytes();
+  if (bytes.size() >= kBlockBytes) return;
+  bytes_ += bytes.size();
+  const uint64_t place = random_() % ++documents_;
+  if (mixed_.size() < kMixedDocuments) {
+    mixed_.emplace_back(bytes);
+    std::swap(mixed_.back(), mixed_[place]);
+  } else if (place < kMixedDocuments) {
+    mixed_[place] = bytes;
+  }
+  block_ += bytes;
+  if (block_.size() < kBlockBytes) return;
+  in_order_bytes_ += CompressedBytes(block_);
+  block_.clear();
+}
+
+uint64_t GrowthMeter::Finish() {
+  if (mixed_.empty()) return key_bytes_;
+  const uint64_t in_order = in_order_bytes_ + CompressedBytes(block_);
+  double chosen = 0;
+  for (const std::string& document : mixed_) chosen += static_cast<double>(document.size());
+  const auto mixed =
+      static_cast<uint64_t>(CompressedBytes(mixed_) / chosen * static_cast<double>(bytes_));
+  return key_bytes_ + std::max(mixed, in_order) - in_order;
 }
 
 // The places are spread over the stored bytes, so each stands for an equal share of those.
@@ -95,7 +143,28 @@ CopySizes::Sample CopySizes::Take(const store::CollectionView& collection) {
   return sample;
 }
 
+void CopySizes::SetMeasured(const store::CollectionView& collection, uint64_t growth) {
+  const std::lock_guard lock(mutex_);
+  measures_[collection.definition().migration] = {
+      .targets = collection.layout().live.targets.size(),
+      .bytes = collection.bytes(),
+      .growth = growth};
+}
+
+uint64_t CopySizes::Measured(const store::CollectionView& collection) {
+  const catalog::JobId job = collection.definition().migration;
+  std::erase_if(measures_, [&](const auto& each) {
+    const auto& [id, measure] = each;
+    const bool shrunk =
+        collection.layout().live.targets.size() < measure.targets ||
+        static_cast<double>(collection.bytes()) < kShrunkShare * static_cast<double>(measure.bytes);
+    return Clock::now() > measure.taken + kMeasureLife || (id == job && shrunk);
+  });
+  return measures_.contains(job) ? measures_.at(job).growth : 0;
+}
+
 uint64_t CopySizes::Growth(const store::CollectionView& collection) {
+  const std::lock_guard lock(mutex_);
   const catalog::JobId job = collection.definition().migration;
   const store::Copy& live = collection.layout().live;
   std::erase_if(samples_, [&](const auto& each) {
@@ -111,7 +180,8 @@ uint64_t CopySizes::Growth(const store::CollectionView& collection) {
   // The stored bytes include memtables and dead versions, which the second bound leaves out.
   const double keys = std::min(sample.keys_per_stored * stored,
                                sample.most_keys_per_bson * static_cast<double>(collection.bytes()));
-  return static_cast<uint64_t>(keys + (sample.disorder - 1) * stored);
+  return std::max(static_cast<uint64_t>(keys + (sample.disorder - 1) * stored),
+                  Measured(collection));
 }
 
 }  // namespace underway::job

@@ -2,10 +2,15 @@
 //
 // It errs high, since a member that has freed its old copy cannot turn back. So new bytes of keys
 // are taken not to compress, and documents to compress only as well as they do in a random order.
+//
+// A sample says whether a turn is worth asking for. It can miss a few documents that hold most of
+// the entries, so the old copy is freed only once every document has been measured.
 #pragma once
 
 #include <cstdint>
 #include <map>
+#include <mutex>
+#include <random>
 
 #include "store/snapshot.h"
 
@@ -14,10 +19,31 @@ namespace underway::job {
 // Of the live copy, with its indexes.
 uint64_t LiveBytes(const store::CollectionView& collection);
 
-// Keeps each sample for a while, since it takes a few hundred reads. One thread.
+// Adds up the growth of documents that it is shown in their present order. One thread.
+class GrowthMeter {
+ public:
+  // `collection` must outlive it.
+  explicit GrowthMeter(const store::CollectionView& collection);
+
+  void Add(bson::View document);
+  uint64_t Finish();
+
+ private:
+  const store::CollectionView& collection_;
+  uint64_t key_bytes_ = 0;
+  // The rest is of the documents that share a block with others, and so compress by their order.
+  std::mt19937_64 random_;
+  std::vector<std::string> mixed_;  // Chosen evenly, in a random order.
+  std::string block_;
+  uint64_t documents_ = 0, bytes_ = 0, in_order_bytes_ = 0;
+};
+
+// Keeps each sample for a while, since it takes a few hundred reads. Thread-safe.
 class CopySizes {
  public:
   uint64_t Growth(const store::CollectionView& collection);
+  // Growth gives no less than this, until the collection or its indexes have shrunk.
+  void SetMeasured(const store::CollectionView& collection, uint64_t growth);
 
  private:
   struct Sample {
@@ -29,8 +55,18 @@ class CopySizes {
     double most_keys_per_bson = 0;  // The same for each byte of BSON, at the worst place.
   };
 
-  static Sample Take(const store::CollectionView& collection);
+  struct Measure {
+    Clock::time_point taken = Clock::now();
+    size_t targets = 0;
+    int64_t bytes = 0;
+    uint64_t growth = 0;
+  };
 
+  static Sample Take(const store::CollectionView& collection);
+  uint64_t Measured(const store::CollectionView& collection);
+
+  std::mutex mutex_;
+  std::map<catalog::JobId, Measure> measures_;
   std::map<catalog::JobId, Sample> samples_;
 };
 

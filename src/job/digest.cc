@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "job/copy_size.h"
 #include "job/scan.h"
 
 namespace underway::job {
@@ -61,8 +62,9 @@ Comparison::Comparison(const Environment& env, catalog::CollectionId id) : env_(
   if (both) env.progress.BeginComparison(entries, state_.compared());
   if (state_.left.empty()) return;
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
-    sources_.emplace_back(*snapshot_, state_.targets[slot],
-                          slot == kIdsSlot ? column::Paths::Whole() : column::Paths::Checksums());
+    sources_.emplace_back(
+        *snapshot_, state_.targets[slot],
+        slot == kIdsSlot || !both ? column::Paths::Whole() : column::Paths::Checksums());
   }
 }
 
@@ -127,15 +129,21 @@ void Comparison::Read(Round& round, Range piece, std::vector<Digest>& digests) c
   Round::Stride stride(round, &Tally::compared,
                        digests.size() == 1 ? 0 : share / static_cast<double>(digests.size()));
   Digest digest;
+  const std::shared_ptr<const store::Snapshot> current =
+      digests.size() == 1 ? env_.store.Current() : nullptr;
+  std::optional<GrowthMeter> meter;
+  if (current) meter.emplace(FindCollection(*current, id_));
   for (store::DocumentScan scan(sources_[slot], sort::EntryRange(piece)); scan.Valid();
        scan.Next()) {
     slot == kIdsSlot ? AddId(digest, scan.key(), scan.document().bytes())
                      : AddDocument(digest, slot, scan.key(), scan.checksum());
-    if (!stride.Step(0)) {
+    if (meter) meter->Add(scan.document());
+    if (!stride.Step(meter ? scan.document().bytes().size() : 0)) {
       piece.end = piece.begin[0] + Successor(scan.key());
       break;
     }
   }
+  if (meter) digest.keys = meter->Finish();
   round.Finish(RangeSet(std::move(piece)), [&] {
     digests[slot].count += digest.count;
     digests[slot].documents += digest.documents;

@@ -5,7 +5,7 @@
 // and sums from two snapshots do not add up. So the snapshot is durable, with the sums beside it.
 //
 // In place both copies stand still, so it runs twice: over the old copy before that is released,
-// and over the new one before the switch.
+// and over the new one before the switch. The first reads whole documents, to measure their growth.
 #pragma once
 
 #include <deque>
@@ -29,6 +29,8 @@ class Comparison {
   // kDataCorruptionDetected unless both copies hold the same documents.
   bool Advance();
   uint64_t old_checksums() const { return state_.digests.front().documents; }
+  // Of a pass over the old copy alone. See copy_size.h.
+  uint64_t growth() const { return state_.digests.front().keys; }
 
  private:
   void ReadAtOnce(const store::Snapshot& snapshot);

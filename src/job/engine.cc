@@ -51,6 +51,7 @@ struct Inbox {
   std::map<MemberId, coordinator::Report>
       reports;  // The latest from each member, until it is taken.
   std::map<MemberId, coordinator::Report> latest;
+  std::map<MemberId, Clock::time_point> latest_at;
   std::set<MemberId> recovering;  // Seen so since their latest, which may be of another disk.
   int changes_in_flight = 0;
   Deadline quiet_until;  // After a refused change, so that the same is not asked in a tight loop.
@@ -123,6 +124,7 @@ class Engine::Parts {
     }
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     const bool few_enforcers = replica_.WritableTerm() != 0 &&
+                               !replica_.AllMembersRead(kSetVersion8) &&
                                2 * Enforcers(snapshot->catalog(), 0).size() <= voters.size();
     return ListJobs(
         *snapshot, runner_, voters, all,
@@ -155,7 +157,7 @@ class Engine::Parts {
     EndWaits();
   }
 
-  int64_t CountReady(catalog::JobId build) const {
+  int64_t CountReady(catalog::JobId build, Clock::time_point since) const {
     const std::vector<replica::MemberStatus> members = replica_.status().members;
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     const std::lock_guard lock(inbox_->mutex);
@@ -172,7 +174,8 @@ class Engine::Parts {
       if (!member.voter) return false;
       if (member.id == self_) return true;
       const auto report = inbox_->latest.find(member.id);
-      return report != inbox_->latest.end() && !inbox_->recovering.contains(member.id) &&
+      return member.reachable && report != inbox_->latest.end() &&
+             inbox_->latest_at[member.id] >= since && !inbox_->recovering.contains(member.id) &&
              report->second.verifications == snapshot->catalog().Verifications(member.id) &&
              report->second.HasReady(build);
     });
@@ -280,6 +283,7 @@ class Engine::Parts {
       inbox_->woken = false;
       for (auto& [member, report] : std::exchange(inbox_->reports, {})) {
         inbox_->latest[member] = report;
+        inbox_->latest_at[member] = Clock::now();
         inbox_->recovering.erase(member);
         coordinator_.OnReport(std::move(report), NowMillis());
       }
@@ -325,7 +329,8 @@ class Engine::Parts {
           member.state == replica::State::kPrimary || member.state == replica::State::kSecondary;
       if (member.reachable && verified) view.reachable.insert(member.id);
     }
-    view.wants_aside = wants_aside;
+    view.lends_indexes = replica_.AllMembersRead(kSetVersion8);
+    view.wants_aside = wants_aside && !aside_.standing().busy;
     view.defers_writes = DefersWrites(*snapshot);
     AddProgress(*snapshot, view);
 
@@ -468,7 +473,9 @@ std::set<MemberId> Engine::Enforcers(const catalog::Catalog& catalog, catalog::J
   return parts_->Enforcers(catalog, build);
 }
 OpenBuilds& Engine::open_builds() { return parts_->open_builds(); }
-int64_t Engine::CountReady(catalog::JobId build) const { return parts_->CountReady(build); }
+int64_t Engine::CountReady(catalog::JobId build, Clock::time_point since) const {
+  return parts_->CountReady(build, since);
+}
 void Engine::AwaitLive(catalog::JobId id, std::string ns, std::vector<std::string> indexes,
                        Done done) {
   parts_->AwaitLive(id, std::move(ns), std::move(indexes), std::move(done));

@@ -62,7 +62,8 @@ class Engine {
   std::set<MemberId> Enforcers(const catalog::Catalog& catalog, catalog::JobId build = 0) const;
 
   // On a leader that has the build's indexes ready: how many voters have, as they last reported.
-  int64_t CountReady(catalog::JobId build) const;
+  // One that is away may have lost its disk, so only those count that have said so `since` then.
+  int64_t CountReady(catalog::JobId build, Clock::time_point since) const;
 
   OpenBuilds& open_builds();
 

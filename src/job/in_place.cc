@@ -62,6 +62,9 @@ void Release::TakeTables() {
   const uint64_t checksums = sum_->old_checksums();
   const std::shared_ptr<const store::Snapshot> snapshot = env_.store.Current();
   const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
+  if (!fits_(collection, sum_->growth())) {
+    Fail(Code::kIndexBuildAborted, "the new copy would not fit");  // The next plan turns back.
+  }
   const store::Prefix documents = collection.layout().live.documents().prefix;
   const uint64_t pieces =
       std::clamp(snapshot->StoredBytes(documents) / kPieceBytes, kLeastPieces, kMostPieces);

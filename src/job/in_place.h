@@ -1,7 +1,8 @@
 // A migration in place, for a member without room for two copies. The member steps aside meanwhile
 // (step_aside.h). It goes on applying the log, but only into a buffer, so both copies stand still.
 //
-// 1. Release defers the writes, sums the old copy, and takes its tables out of the store.
+// 1. Release defers the writes, sums and measures the old copy, and takes its tables out of the
+//    store if the new one will fit.
 // 2. A Builder makes the new copy as usual. It unlinks each old table that it has scanned, and
 //    compares the new copy with the sum.
 // 3. Replay (replay.h) applies the deferred writes to the new copy.
@@ -23,8 +24,12 @@ namespace underway::job {
 // One thread. After a throw, use another.
 class Release {
  public:
-  // Begins or resumes. The arguments must outlive it.
-  Release(const Environment& env, const Work& work) : env_(env), work_(work) {}
+  // Whether the collection's new copy fits, if it is larger by `growth`.
+  using Fits = std::function<bool(const store::CollectionView& collection, uint64_t growth)>;
+
+  // Begins or resumes. `env` and `work` must outlive it.
+  Release(const Environment& env, const Work& work, Fits fits)
+      : env_(env), work_(work), fits_(std::move(fits)) {}
 
   // One round. False once the old copy is durably released.
   bool Advance();
@@ -35,6 +40,7 @@ class Release {
 
   const Environment& env_;
   const Work& work_;
+  const Fits fits_;
   std::optional<Comparison> sum_;
 };
 

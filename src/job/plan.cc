@@ -9,7 +9,9 @@
 namespace underway::job {
 namespace {
 
-constexpr size_t kSampleDocuments = 16;
+constexpr size_t kSamplePlaces = 16;
+constexpr size_t kDocumentsEach = 30;
+constexpr size_t kBytesEach = 128 << 10;  // Of documents and their keys.
 constexpr int64_t kSmallCollectionBytes = 256 << 20;
 // Up to here, the need of compactions grows with the store's tables.
 constexpr uint64_t kGrownReserveBytes = uint64_t{2} << 30;
@@ -23,28 +25,34 @@ double Median(std::vector<double> values) {
 }
 
 // The runs and the finished index, before compression. It errs low: a job that runs out of room
-// pauses, but one that is thought too large never begins. So odd documents must not sway it. The
+// pauses, but one that is thought too large never begins. So odd places must not sway it. The
 // sample is spread over the stored bytes, and is scaled both by documents and by their size.
-uint64_t EstimateBuild(const store::CollectionView& collection, catalog::JobId job) {
+uint64_t EstimateBuild(const store::CollectionView& collection, catalog::JobId job,
+                       Operation& short_reads) {
   std::vector<index::KeyGenerator> generators;
   for (const catalog::Index& index : collection.definition().indexes) {
     if (index.job == job) generators.emplace_back(index.spec);
   }
-  std::vector<std::string> places = collection.SplitPoints({}, kSampleDocuments);
+  std::vector<std::string> places = collection.SplitPoints({}, kSamplePlaces);
   places.emplace_back();
   std::vector<double> per_document, per_byte;
   index::Keys keys;
   for (const std::string& place : places) {
-    const store::Cursor cursor = collection.ScanDocuments({place, ""});
-    if (!cursor.Valid()) continue;
-    uint64_t bytes = 0;
-    for (const index::KeyGenerator& generator : generators) {
-      if (generator.CollationWork(cursor.document()) > index::kMaxCollationWork) continue;
-      generator.Generate(cursor.document(), keys);
-      for (size_t i = 0; i < keys.size(); ++i) bytes += keys[i].size() + cursor.key().size();
+    short_reads.SetInline(short_reads.is_inline());  // Each place has its own allowance.
+    size_t documents = 0, bson = 0, bytes = 0;
+    for (store::Cursor cursor = collection.ScanDocuments({place, ""});
+         cursor.Valid() && documents < kDocumentsEach && bson + bytes < kBytesEach; cursor.Next()) {
+      ++documents;
+      bson += cursor.value().size();
+      for (const index::KeyGenerator& generator : generators) {
+        if (generator.CollationWork(cursor.document()) > index::kMaxCollationWork) continue;
+        generator.Generate(cursor.document(), keys);
+        for (size_t i = 0; i < keys.size(); ++i) bytes += keys[i].size() + cursor.key().size();
+      }
     }
-    per_document.push_back(static_cast<double>(bytes));
-    per_byte.push_back(per_document.back() / static_cast<double>(cursor.value().size()));
+    if (documents == 0) continue;
+    per_document.push_back(static_cast<double>(bytes) / static_cast<double>(documents));
+    per_byte.push_back(static_cast<double>(bytes) / static_cast<double>(bson));
   }
   if (per_document.empty()) return 0;
   return static_cast<uint64_t>(
@@ -59,7 +67,7 @@ uint64_t BytesToBuild(const store::CollectionView& collection, catalog::JobId jo
   short_reads.SetInline(collection.bytes() < kSmallCollectionBytes);
   const Operation::Scope scope(short_reads);
   try {
-    return EstimateBuild(collection, job);
+    return EstimateBuild(collection, job, short_reads);
   } catch (const TooLongForInline&) {
     return 0;
   }
@@ -77,6 +85,28 @@ uint64_t UnfreedBytes(const store::CollectionView& collection) {
          LiveBytes(collection) / 32;
 }
 
+uint64_t RunBytes(const Checkpoint& saved) {
+  uint64_t bytes = 0;
+  for (const Run& run : saved.runs.runs) {
+    for (const Segment& segment : run.segments) bytes += segment.index_offset;
+  }
+  return bytes;
+}
+
+// What a build will add, going by its runs so far: the rest of those, and then the index.
+std::optional<uint64_t> ProjectBuild(const store::CollectionView& collection, const Work& work) {
+  const auto saved = DecodeCheckpoint(collection.snapshot().JobRecord(work.record));
+  if (!saved || saved->tally.scanned == 0) return std::nullopt;
+  const auto share = [](uint64_t done, uint64_t all) {
+    return all == 0 ? 0 : std::min(1.0, static_cast<double>(done) / static_cast<double>(all));
+  };
+  const Tally& tally = saved->tally;
+  const auto runs = static_cast<double>(RunBytes(*saved));
+  const double all_runs = runs / share(tally.scanned, std::max(tally.scanned, tally.documents));
+  return static_cast<uint64_t>(all_runs - runs +
+                               all_runs * (1 - share(tally.merged, tally.entries)));
+}
+
 // What a job's checkpoint holds.
 uint64_t SavedBytes(const store::CollectionView& collection, const Work& work) {
   const store::Snapshot& snapshot = collection.snapshot();
@@ -85,12 +115,8 @@ uint64_t SavedBytes(const store::CollectionView& collection, const Work& work) {
        UnfinishedTargets(collection.definition(), collection.layout(), work)) {
     held += snapshot.StoredBytes(target.prefix);
   }
-  if (const auto saved = DecodeCheckpoint(snapshot.JobRecord(work.record))) {
-    for (const Run& run : saved->runs.runs) {
-      for (const Segment& segment : run.segments) held += segment.index_offset;
-    }
-  }
-  return held;
+  const auto saved = DecodeCheckpoint(snapshot.JobRecord(work.record));
+  return held + (saved ? RunBytes(*saved) : 0);
 }
 
 uint64_t Beyond(uint64_t bytes, uint64_t line) { return bytes - std::min(bytes, line); }
@@ -99,7 +125,14 @@ uint64_t Beyond(uint64_t bytes, uint64_t line) { return bytes - std::min(bytes, 
 uint64_t BytesToCome(const store::CollectionView& collection, const Work& work,
                      const std::vector<store::Target>& targets, CopySizes& sizes) {
   if (targets.empty() || targets[0].mode == store::Mode::kDrain) return 0;
+  if (work.kind == Work::Kind::kBuild) {
+    if (const std::optional<uint64_t> bytes = ProjectBuild(collection, work)) return *bytes;
+  }
   return Beyond(PeakBytes(collection, work, sizes), SavedBytes(collection, work));
+}
+
+uint64_t GrowthToCome(const store::CollectionView& collection, const Work& work, CopySizes& sizes) {
+  return Beyond(sizes.Growth(collection), SavedBytes(collection, work));
 }
 
 class Planner {
@@ -216,7 +249,8 @@ class Planner {
     const bool turns_back =
         !layout.released() && !layout.deferral->replaying() &&
         (!standing.has_turn || IsPaused(work) || collection.format() == wanted ||
-         (layout.next && layout.next->format != wanted) || !StillFitsInPlace(collection, work));
+         (layout.next && layout.next->format != wanted) ||
+         !StillFitsInPlace(collection, work, *inputs_.sizes, inputs_.room));
     work.way =
         turns_back || layout.deferral->replaying() ? Work::Way::kReplay : Work::Way::kInPlace;
     Unfinished& unfinished =
@@ -303,17 +337,33 @@ class Planner {
   // The room that jobs have yet to take. If more began in it, all could pause with none finished.
   // But no migration holds up a build.
   uint64_t ClaimedAgainst(const Work& work) {
-    if (!std::exchange(begun_have_claimed_, true)) {
-      for (const store::CollectionView& collection : snapshot_.unfinished()) {
-        try {
-          ClaimForBegun(collection);
-        } catch (const Error&) {  // Its own job will report it, and it holds up no other.
-          continue;
-        }
-      }
-    }
+    HaveBegunClaim();
     return claimed_[Work::Kind::kBuild] +
            (work.kind == Work::Kind::kMigrate ? claimed_[Work::Kind::kMigrate] : 0);
+  }
+
+  // Jobs that began together may have outgrown their room. They then end one after another, the
+  // one that needs least first, and none loses its work.
+  bool YieldsRoom(const Work& work) {
+    if (std::ranges::distance(snapshot_.unfinished()) < 2) return false;
+    HaveBegunClaim();
+    uint64_t ahead = 0;
+    for (const auto& [migrates, bytes, job] : begun_claims_) {
+      if (job == work.job) return ahead > 0 && ahead + bytes > inputs_.room.bytes;
+      ahead += bytes;
+    }
+    return false;
+  }
+
+  void HaveBegunClaim() {
+    if (std::exchange(begun_have_claimed_, true)) return;
+    for (const store::CollectionView& collection : snapshot_.unfinished()) {
+      try {
+        ClaimForBegun(collection);
+      } catch (const Error&) {  // Its own job will report it, and it holds up no other.
+        continue;
+      }
+    }
   }
 
   void ClaimForBegun(const store::CollectionView& collection) {
@@ -323,7 +373,9 @@ class Planner {
       if (IsPaused(work)) {
         paused_build = true;
       } else if (work.kind == Work::Kind::kBuild || !paused_build) {
-        claimed_[work.kind] += BytesToCome(collection, work, targets, *inputs_.sizes);
+        const uint64_t bytes = BytesToCome(collection, work, targets, *inputs_.sizes);
+        claimed_[work.kind] += bytes;
+        begun_claims_.emplace(work.kind == Work::Kind::kMigrate, bytes, work.job);
       }
     }
   }
@@ -337,23 +389,13 @@ class Planner {
     return std::min(copy, std::max(now, kGrownReserveBytes) - now);
   }
 
-  uint64_t GrowthToCome(const store::CollectionView& collection, const Work& work) const {
-    return Beyond(inputs_.sizes->Growth(collection), SavedBytes(collection, work));
-  }
-
   // The collection's tables then leave the store, and need no room for compactions.
   uint64_t LackInPlace(const store::CollectionView& collection, const Work& work) const {
     const uint64_t live = LiveBytes(collection);
     const uint64_t needed = std::max(UnfreedBytes(collection), live / 6) +
-                            GrowthToCome(collection, work) + kInPlaceSlackBytes +
+                            GrowthToCome(collection, work, *inputs_.sizes) + kInPlaceSlackBytes +
                             Beyond(inputs_.room.compaction_bytes, live);
     return Beyond(needed, inputs_.room.in_place_bytes);
-  }
-
-  // Asked until the release. The deferred writes may have taken the slack that was meant for them.
-  bool StillFitsInPlace(const store::CollectionView& collection, const Work& work) const {
-    return UnfreedBytes(collection) + GrowthToCome(collection, work) + kInPlaceSlackBytes / 4 <=
-           inputs_.room.in_place_bytes;
   }
 
   bool MayRelease() const {
@@ -413,7 +455,8 @@ class Planner {
                          (needed >> 20) + 1, free >> 20, advice);
     }
     const uint64_t others = claim > 0 ? ClaimedAgainst(work) : 0;
-    if (others > 0 && needed + others + Slack(claim + others) > free) {
+    if ((others > 0 && needed + others + Slack(claim + others) > free) ||
+        (unfinished.begun && !unfinished.wants_aside && YieldsRoom(work))) {
       unfinished.stalled = true;
       return "waiting for other jobs to end, since they need the disk space that is free";
     }
@@ -434,7 +477,8 @@ class Planner {
   std::map<store::Prefix, std::string> owners_;  // The record that names each target.
   std::set<std::string> orphans_;                // Records that nothing has claimed yet.
   std::map<Work::Kind, uint64_t> claimed_;
-  bool begun_have_claimed_ = false;  // That is costly, so it waits until a job would begin.
+  std::set<std::tuple<bool, uint64_t, catalog::JobId>> begun_claims_;  // Builds come first.
+  bool begun_have_claimed_ = false;  // That is costly, so it waits until it is needed.
   Plan plan_;
 };
 
@@ -442,6 +486,13 @@ class Planner {
 
 Plan MakePlan(const store::Snapshot& snapshot, const PlanInputs& inputs) {
   return Planner(snapshot, inputs).Make();
+}
+
+bool StillFitsInPlace(const store::CollectionView& collection, const Work& work, CopySizes& sizes,
+                      const DiskRoom& room) {
+  return UnfreedBytes(collection) + GrowthToCome(collection, work, sizes) +
+             kInPlaceSlackBytes / 4 <=
+         room.in_place_bytes;
 }
 
 std::map<catalog::JobId, uint64_t> DocumentsLeft(const store::Snapshot& snapshot) {

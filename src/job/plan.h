@@ -93,6 +93,7 @@ struct Standing {
   bool majority_whole = true;  // Of the other members' copies, as far as it knows.
   bool aside = false;
   bool needed = false;  // It follows no leader, so a turn must end as soon as it can.
+  bool busy = false;    // Its old copy has a long reader, so others should have the turn.
   std::string wait;     // Why it may not release an old copy yet.
   std::string advice;   // What would let it ask, if it may not.
 
@@ -111,6 +112,10 @@ struct PlanInputs {
 };
 
 Plan MakePlan(const store::Snapshot& snapshot, const PlanInputs& inputs);
+
+// Asked until the release. The deferred writes may have taken the slack that was meant for them.
+bool StillFitsInPlace(const store::CollectionView& collection, const Work& work, CopySizes& sizes,
+                      const DiskRoom& room);
 
 // For each unfinished job: its collection's documents, times the share that its checkpoint leaves.
 std::map<catalog::JobId, uint64_t> DocumentsLeft(const store::Snapshot& snapshot);

@@ -446,7 +446,11 @@ void Runner::Perform(Task& task) {
     return;
   }
   if (task.work.way == Work::Way::kInPlace) {
-    if (Release release(env, task.work); !finish(release)) return;
+    const auto fits = [&](const store::CollectionView& collection, uint64_t growth) {
+      sizes_->SetMeasured(collection, growth);
+      return StillFitsInPlace(collection, task.work, *sizes_, DiskRoom::Of(store_.UpdateLedger()));
+    };
+    if (Release release(env, task.work, fits); !finish(release)) return;
   }
   Builder builder(env, task.work,
                   {.await = [&] { return AwaitSwitch(task); }, .end = [this] { Wake(); }});

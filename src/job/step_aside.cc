@@ -85,8 +85,14 @@ bool StepAside::Update(const replica::Status& status, bool can_read, int set_ver
     next.wait = "stepping aside to migrate in place";
   }
   if (defers) drop_pins_();
-  if (defers || !next.wait.empty()) {
+  const std::string reader = wanted && !defers ? LongReader() : "";
+  if (!reader.empty()) {
+    next.busy = true;
+    next.wait = fmt::format("waiting for {} to end, to migrate in place", reader);
+  } else if (defers || !wanted) {
     attempt_ = {};
+  } else if (!next.wait.empty()) {
+    attempt_ = {.patience = attempt_.patience};
   } else {
     AwaitReaders(status, next);
   }
@@ -95,17 +101,18 @@ bool StepAside::Update(const replica::Status& status, bool can_read, int set_ver
 }
 
 // The patience doubles, so that readers which always overlap are outlasted in the end.
-void StepAside::AwaitReaders(const replica::Status& status, Standing& standing) {
-  if (is_copied_()) {
-    attempt_ = {.patience = attempt_.patience};
-    standing.wait = "waiting for a backup or a copy of this member to end, to migrate in place";
-    return;
-  }
-  standing.wait = "waiting for open cursors to end, to migrate in place";
+std::string StepAside::LongReader() {
   if (attempt_.given_up) {
-    if (store_.HasSnapshotsBefore(*attempt_.fence)) return;
+    if (store_.HasSnapshotsBefore(*attempt_.fence)) return "open cursors";
     attempt_ = {.patience = 2 * attempt_.patience};
   }
+  if (!is_copied_()) return "";
+  attempt_ = {.patience = attempt_.patience};
+  return "a backup or a copy of this member";
+}
+
+void StepAside::AwaitReaders(const replica::Status& status, Standing& standing) {
+  standing.wait = "waiting for open cursors to end, to migrate in place";
   standing.aside = true;
   const Clock::time_point now = Clock::now();
   if (!attempt_.aside_since || status.state == State::kPrimary) {

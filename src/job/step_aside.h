@@ -37,6 +37,8 @@ class StepAside {
     Clock::duration patience = std::chrono::seconds(3);
   };
 
+  // What this member waits for while it serves, if anything.
+  std::string LongReader();
   void AwaitReaders(const replica::Status& status, Standing& standing);
 
   store::Store& store_;

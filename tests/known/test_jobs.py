@@ -2,10 +2,12 @@
 
 import time
 
-from harness import wait_until
-from job_tools import BY_FIRM, Invoices, unique_build_behind_a_paused_one
+from driver_tools import ready_indexes
+from harness import BINARY, wait_until
+from indexes.test_repeated_replacements import REQUEST, indexed_shop, replacements
+from job_tools import BY_FIRM, BY_SERIAL, Invoices, Job, make_leader
 from known_bugs import known_bug
-from replica_tools import FaultyDisk
+from replica_tools import FaultyDisk, preload
 
 
 @known_bug("KB8", "a job's checkpoint waits for a flush of the whole store")
@@ -27,8 +29,81 @@ def test_a_working_job_has_a_recent_checkpoint_while_flushes_are_slow(make_set):
         disk.heal()
 
 
-@known_bug("KB592", "a paused unique build that too few members hold delays every later one")
-def test_a_paused_unique_build_holds_up_no_other(make_set):
+@known_bug("KB103", "a follower lists only the indexes that are ready on it")
+def test_a_follower_lists_every_committed_index_or_fails(make_set):
     members = make_set(3)
-    _, waiting = unique_build_behind_a_paused_one(members)
-    wait_until(lambda: waiting.on(members.leader())["committed"], "the commit", timeout=5)
+    invoices, late = Invoices(members, count=2000), members.followers()[0]
+    invoices.commit_without(late, BY_FIRM)
+    members.wait_until_caught_up()
+    options = {"$readPreference": {"mode": "secondary"}, "maxTimeMS": 500, "check": False}
+    reply = late.client.shop.command("listIndexes", "invoices", **options)
+    assert not reply["ok"] or len(reply["cursor"]["firstBatch"]) == 2
+
+
+@known_bug("KB433", "a new leader cannot know that a replacement was never answered")
+def test_a_replace_that_timed_out_is_joined_under_the_next_leader(make_set):
+    members = make_set(3)
+    shop = indexed_shop(members)
+    reply = shop.command(dict(REQUEST), docsPerSecond=1, maxTimeMS=1000, check=False)
+    assert reply["code"] == 50
+    [job] = wait_until(lambda: replacements(members), "the build")
+    Job(members, job["id"]).await_end()
+    make_leader(members, members.followers()[0])
+    assert wait_until(lambda: shop.command(dict(REQUEST), wait=False))["jobId"] == job["id"]
+
+
+@known_bug("KB435", "after two minutes without room, a migration's switch restarts a build")
+def test_a_build_that_waits_for_space_keeps_its_work(make_set):
+    members = make_set(1)
+    [member] = members.members
+    invoices = Invoices(members, count=3000)
+    migration = invoices.migrate(2)
+    migration.await_phase(member, "verify")
+    migration.control("pause")
+    build = invoices.build(BY_FIRM, rate=1)
+    build.wait(member, lambda job: job["docsDone"] > 0, "the build to begin")
+    member.stop()
+    store = member.dir / "store"
+    used = sum(path.stat().st_size for path in store.rglob("*"))
+    preload(member, "small_disk")
+    member.env |= {"DISK_DIR": str(store), "DISK_BYTES": str(used + (166 << 20))}
+    members.start()
+    migration.limit(0)
+    migration.control("resume")
+    for _ in range(150):
+        time.sleep(1)
+        assert invoices.format_on(member) == 1, "the switch has changed every entry of the build"
+
+
+@known_bug("KB1310", "a verdict does not charge its rate limit for what was written meanwhile")
+def test_a_verdict_keeps_to_its_limit_after_a_burst_of_inserts(make_set):
+    members = make_set(1)
+    invoices = Invoices(members, count=1500)
+    job = invoices.build(BY_SERIAL)
+    job.await_phase(members.leader(), "verdict")
+    job.limit(1)
+    invoices.collection.insert_many({"serial": f"later-{n}"} for n in range(30_000))
+    job.limit(1000)
+    time.sleep(10)
+    assert job.on(members.leader())["phase"] == "verdict"
+
+
+@known_bug("KB1495", "the rebuild at the upgrade takes in duplicates that 0.6.0 had let in")
+def test_a_unique_index_that_is_rebuilt_at_the_upgrade_has_no_duplicate(make_set, release_0_6_0):
+    members = make_set(1, start=False)
+    [member] = members.members
+    member.binary = release_0_6_0
+    notes = members.start().client.shop.notes
+    arabic = str.maketrans("0123456789", "".join(chr(0x660 + digit) for digit in range(10)))
+    notes.create_index(
+        "u",
+        unique=True,
+        partialFilterExpression={"s": {"$gt": "15".translate(arabic)}},
+        collation={"locale": "ar", "numericOrdering": True},
+    )
+    notes.insert_many({"s": number.translate(arabic), "u": 1} for number in ("99", "105"))
+    member.stop()
+    member.binary = BINARY
+    members.start()
+    wait_until(lambda: ready_indexes(member.client.shop.notes), "the rebuild")
+    assert member.client.shop.command("validate", "notes")["valid"]

@@ -3,27 +3,10 @@
 import os
 
 from harness import wait_until
-from job_tools import Invoices, Job
+from job_tools import Job
 from known_bugs import known_bug
-from migrations.test_service_during_a_turn import tight_set
 from own_disk import table_bytes
 from replica_tools import preload
-
-
-@known_bug("KB1403", "a member that waits for a cursor keeps its turn to migrate in place")
-def test_the_others_pass_a_member_that_waits_for_a_cursor(make_set):
-    members = tight_set(make_set)
-    invoices = Invoices(members, count=100)
-    cursors = {member: invoices.on(member).find(batch_size=2) for member in members.members}
-    for cursor in cursors.values():
-        next(cursor)
-    job = wait_until(lambda: invoices.migrate(2, rate=0))
-    held, *_ = wait_until(lambda: [m for m in cursors if "cursors" in job.on(m).get("note", "")])
-    others = set(cursors) - {held}
-    for member in others:
-        cursors[member].close()
-    # The manual gives a stuck member 20 s at most.
-    wait_until(lambda: all(invoices.format_on(m) == 2 for m in others), "their turns", timeout=22)
 
 
 @known_bug("KB1462", "what a migration has yet to copy hides as much dead data")

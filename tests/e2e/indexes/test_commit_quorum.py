@@ -4,6 +4,7 @@ import os
 
 from harness import wait_until
 from pymongo import IndexModel
+from refusals import refused
 from replica_tools import SHORT_RETENTION, await_log, outrun_retention, status
 
 
@@ -29,3 +30,16 @@ def test_a_member_that_has_lost_its_disk_counts_only_once_it_has_the_index_again
     wait_until(lambda: copied() or seen_to_recover(), "the leader to hear of its return")
     bulk.create_indexes([IndexModel("k")], commitQuorum="votingMembers")
     assert copied()
+
+
+def test_a_member_that_is_away_does_not_count_since_it_may_have_lost_its_disk(make_set):
+    members = make_set(3)
+    notes = members.client.shop.notes
+    notes.create_indexes([IndexModel("k")], commitQuorum="votingMembers")
+    member = members.followers()[0]
+    member.kill()
+    member.wipe()
+    with refused(50):
+        notes.create_indexes([IndexModel("k")], commitQuorum="votingMembers", maxTimeMS=1500)
+    member.start()
+    notes.create_indexes([IndexModel("k")], commitQuorum="votingMembers")

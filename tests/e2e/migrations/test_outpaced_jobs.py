@@ -1,4 +1,4 @@
-"""Every kind of job ends under a rate limit, though inserts are five times as fast."""
+"""Every kind of job ends under a rate limit and in bounded space, beside far faster inserts."""
 
 import contextlib
 import os
@@ -6,15 +6,25 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import bson
 import pytest
 from harness import wait_until
-from job_tools import BY_FIRM, BY_SERIAL, Invoices, invoice
+from job_tools import BY_FIRM, BY_SERIAL, Invoices, files_of, invoice
 from migrations.test_migration_in_place import serves
 from migrations.test_service_during_a_turn import make_tight
 from pymongo import ReplaceOne
 
 DOCUMENTS, LIMIT = 300, 200
 BATCH, BATCH_SECONDS = 100, 0.1
+SPACE_FACTOR = 8  # Two copies, the runs and the buffer, with their keys and dead versions.
+
+
+def stored_bytes(member):
+    total = 0
+    for file in files_of(member, (".sst", ".run", ".col")):
+        with contextlib.suppress(FileNotFoundError):
+            total += file.stat().st_size
+    return total
 
 
 @contextlib.contextmanager
@@ -24,9 +34,9 @@ def rising_inserts_and_a_hot_document(invoices):
     hot["pdf"] = os.urandom(100_000)
 
     def run():
-        number = 10**6
+        number, most_bytes = 10**6, 0
         while not stop.wait(BATCH_SECONDS):
-            hot["preview"] = os.urandom(1000)
+            hot["preview"] = os.urandom(20_000)
             batch = [hot]
             for _ in range(BATCH):
                 number += 1
@@ -34,6 +44,8 @@ def rising_inserts_and_a_hot_document(invoices):
             invoices.model |= {each["_id"]: each for each in batch}
             writes = [ReplaceOne({"_id": each["_id"]}, each, upsert=True) for each in batch]
             wait_until(partial(invoices.collection.bulk_write, writes), "a batch")
+            most_bytes = max(most_bytes, *map(stored_bytes, invoices.set.members))
+        return most_bytes
 
     with ThreadPoolExecutor() as pool:
         traffic = pool.submit(run)
@@ -41,7 +53,8 @@ def rising_inserts_and_a_hot_document(invoices):
             yield
         finally:
             stop.set()
-        traffic.result()
+    collection_bytes = sum(len(bson.encode(each)) for each in invoices.model.values())
+    assert 0 < traffic.result() <= SPACE_FACTOR * collection_bytes
 
 
 @pytest.mark.parametrize("index", [BY_FIRM, BY_SERIAL], ids=["plain", "unique"])

@@ -186,3 +186,21 @@ def test_deferred_writes_are_applied_without_room_for_them_twice(make_set):
         assert {each["_id"]: each for each in invoices.on(tight).find()} == invoices.model
         assert "for lack of room for two copies" in tight.log()
         assert "copying the store" not in tight.log()
+
+
+def test_the_others_pass_a_member_that_waits_for_a_cursor(make_set):
+    members = tight_set(make_set)
+    invoices = Invoices(members, count=100)
+    cursors = {member: invoices.on(member).find(batch_size=2) for member in members.members}
+    for cursor in cursors.values():
+        next(cursor)
+    job = wait_until(lambda: invoices.migrate(2, rate=0))
+    held, *_ = wait_until(lambda: [m for m in cursors if "cursors" in job.on(m).get("note", "")])
+    others = set(cursors) - {held}
+    for member in others:
+        cursors[member].close()
+    # The manual gives a stuck member 20 s at most.
+    wait_until(lambda: all(invoices.format_on(m) == 2 for m in others), "their turns", timeout=22)
+    assert invoices.format_on(held) == 1
+    assert len(list(cursors[held])) == len(invoices.model) - 1
+    wait_until(lambda: invoices.format_on(held) == 2, "its own turn")

@@ -90,12 +90,16 @@ class InPlaceTest : public JobTest {
                           progress_,
                           work.kind == Work::Kind::kMigrate,
                           work.way != Way::kBeside};
+    const auto fits = [&](const store::CollectionView& collection, uint64_t growth) {
+      sizes_->SetMeasured(collection, growth);
+      return StillFitsInPlace(collection, work, *sizes_, {.in_place_bytes = room_in_place_});
+    };
     if (work.kind == Work::Kind::kDiscard) {
       Discard(store(), work);
     } else if (work.way == Way::kReplay) {
       Replay replay(env, id_);
       for (int rounds = 0; rounds < 6 && replay.Advance();) ++rounds;
-    } else if (Release release(env, work); work.way == Way::kInPlace && release.Advance()) {
+    } else if (Release release(env, work, fits); work.way == Way::kInPlace && release.Advance()) {
       if (std::exchange(deferred_, true))
         while (release.Advance()) Write(writes);
     } else {
@@ -111,6 +115,10 @@ class InPlaceTest : public JobTest {
       ASSERT_TRUE(Round());
       Write(6);
     }
+  }
+
+  void RunWithoutWritesUntil(const std::function<bool()>& reached) {
+    while (!reached()) ASSERT_TRUE(Round(/*writes=*/0));
   }
 
   void ExpectEnd(const catalog::Format& format, size_t indexes = 1) {
@@ -271,6 +279,41 @@ TEST_F(InPlaceTest, KeepsItsOldCopyUnlessALargerNewOneFits) {
   ExpectEnd(kFormat2);
   EXPECT_LT(LiveBytes(View()), old_bytes + growth);
   EXPECT_GT(LiveBytes(View()), old_bytes + growth / 2);
+}
+
+TEST_F(InPlaceTest, KeepsItsOldCopyIfAFewDocumentsThatNoSampleMeetsMakeTheNewOneTooLarge) {
+  constexpr uint64_t kMebibyte = 1 << 20;
+  Load(0);
+  std::vector<bson::Document> documents;
+  for (int id = 0; id < 410; ++id) {
+    const bool heavy = id >= 1 && id <= 10;  // Between the first two places of a sample.
+    bson::Builder out;
+    out.Add("_id", id).Add("firm", bson::Binary{RandomBytes(heavy ? 1000 : 1)});
+    out.Add("scan", bson::Binary{RandomBytes(heavy ? 0 : 60'000)}).OpenArray("tags");
+    for (int tag = 0; heavy && tag < 600; ++tag) out.Push(tag);
+    model_[id] = documents.emplace_back(out.Close().Finish()).bytes();
+  }
+  db_->Put(kNs, documents);
+  store().Barrier();
+  const catalog::JobId job = StartMigration(kFormat2);
+  ASSERT_LT(CopySizes().Growth(View()), kMebibyte);
+  RunWithoutWritesUntil([&] { return Deferring(); });
+
+  // Writes have used up all the room that the sample left.
+  const Work work = TightPlan().work.at(0);
+  const uint64_t ample = room_in_place_;
+  while (StillFitsInPlace(View(), work, *sizes_, {.in_place_bytes = room_in_place_ - kMebibyte})) {
+    room_in_place_ -= kMebibyte;
+  }
+  EXPECT_THROW(Round(/*writes=*/0), Error);
+  ASSERT_FALSE(Released());
+  EXPECT_GT(sizes_->Growth(View()), 6'000'000);
+  RunWithoutWritesUntil([&] { return !Deferring(); });
+  EXPECT_THAT(TightPlan().unfinished[job].note, HasSubstr("more it migrates in place"));
+
+  room_in_place_ = ample;
+  while (Round(/*writes=*/0)) continue;
+  ExpectEnd(kFormat2);
 }
 
 class InPlacePhaseTest : public InPlaceTest, public testing::WithParamInterface<int> {

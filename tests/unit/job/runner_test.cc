@@ -334,6 +334,28 @@ TEST_F(RunnerTest, AJobBeginsOnlyInRoomThatOtherJobsWillNotNeed) {
   EXPECT_THAT(working(4), testing::SizeIs(2));
 }
 
+TEST_F(RunnerTest, JobsThatHaveOutgrownTheirRoomEndOneAfterAnother) {
+  runner_->Stop();
+  padding_ = 1000;
+  Fill(5000);
+  db_->Change(catalog::CreateCollection{"db.other"});
+  std::vector<bson::Document> documents(4000);
+  std::ranges::generate(documents, [&, id = 0]() mutable { return RandomDocument(id++); });
+  db_->Put("db.other", documents);
+  store().Barrier();
+  StartMigration(kFormat2);
+  db_->Change(catalog::StartMigration{"db.other", kFormat2});
+  const catalog::Collection smaller = db_->Current()->Find("db.other")->definition();
+  for (const catalog::CollectionId id : {Definition().id, smaller.id}) {
+    store().Run([&](store::Step& step) { step.BeginCopy(id, kFormat2); });
+  }
+  const auto work = [&](uint64_t free_mib) {  // They need about 8 and 6.
+    return MakePlan(*db_->Current(), {.room = {.bytes = free_mib << 20}}).work;
+  };
+  EXPECT_THAT(work(24), testing::SizeIs(2));
+  EXPECT_THAT(work(10), testing::ElementsAre(testing::Field(&Work::job, smaller.migration)));
+}
+
 TEST_F(RunnerTest, AMigrationAsksForTheRoomByWhichItsCopyRaisesTheStoresReserve) {
   runner_->Stop();
   padding_ = 1000;

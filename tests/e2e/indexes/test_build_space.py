@@ -1,19 +1,17 @@
-"""The open bug of a job that begins on a disk too small for it."""
+"""A build does not begin on a disk that is too small for it."""
 
 import os
 import time
 
 from job_tools import Job
-from known_bugs import known_bug
 from replica_tools import preload
 
 
-@known_bug("KB390", "a lone job begins on a low estimate, and then waits for disk space for good")
 def test_a_lone_job_that_has_begun_does_not_wait_for_space(make_set):
     members = make_set(1)
     [member] = members.members
     shop = members.client.shop
-    # The estimate goes by the median document, which has no long key.
+    # The median document has no long key.
     shop.c.insert_many({"v" if i % 10 == 5 else "pad": os.urandom(5000)} for i in range(4000))
     member.stop()
     used = sum(path.stat().st_size for path in member.dir.rglob("*"))
