@@ -90,6 +90,9 @@ struct Collection {
   // Any of `validator`, `validationLevel` and `validationAction`, as clients list them.
   bson::Document validation;
   const collation::Collator* collator = nullptr;  // The default, which never changes.
+  // Not 0 while it holds the unfinished result of a $out: a random number for the leader and term
+  // that fill it. A rename clears it. Release 0.6.0 neither sets nor reads it.
+  uint64_t output_owner = 0;
 
   const Index* FindIndex(std::string_view name) const;
   // The uncommitted index that is to take the name over.

@@ -110,7 +110,8 @@ class Editor {
               .format = change.format.value_or(catalog_.default_format),
               .keeps_images = change.keeps_images.value_or(false),
               .validation = validation,
-              .collator = change.collator});
+              .collator = change.collator,
+              .output_owner = change.output_owner});
     } else if (change.format && *change.format != existing->format) {
       Fail(Code::kNamespaceExists, "{} exists in another storage format", change.ns);
     } else if ((change.keeps_images && *change.keeps_images != existing->keeps_images) ||
@@ -161,6 +162,7 @@ class Editor {
       if (job.collection == collection.id && !stays) GetJob(id).ns = change.to;
     }
     catalog_.Erase(std::exchange(collection.ns, change.to));
+    collection.output_owner = 0;
     Put(std::move(collection));
   }
 

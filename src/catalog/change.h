@@ -18,6 +18,7 @@ struct CreateCollection {
   std::optional<bool> keeps_images;
   std::optional<bson::Document> validation;
   const collation::Collator* collator = nullptr;
+  uint64_t output_owner = 0;
 };
 // Or a view. See Catalog::kept_names, of which releases before 0.6.1 know nothing.
 struct DropCollection {

@@ -46,6 +46,7 @@ void Fields(Collection& collection, auto&& field) {
   field("images", collection.keeps_images);
   field("validation", collection.validation);
   collation::RecordField(collection.collator, field);
+  field("outputOwner", collection.output_owner);
 }
 
 void Fields(Job& job, auto&& field) {
@@ -89,6 +90,7 @@ void Fields(CreateCollection& change, auto&& field) {
   field("images", change.keeps_images);
   field("validation", change.validation);
   collation::RecordField(change.collator, field);
+  field("outputOwner", change.output_owner);
 }
 
 void Fields(SetView& change, auto&& field) {

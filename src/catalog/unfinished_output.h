@@ -1,7 +1,7 @@
 // The name of the collection that a $out fills, and then renames or drops.
 //
-// It has the leader's term and the collection's own id. So no collection that a user made can pass
-// for one, even if it was restored from a dump of one.
+// A user's collection may have such a name too, as after the restore of a dump. Only
+// Collection::output_owner tells them apart. A leader of release 0.6.0 goes by the term here.
 #pragma once
 
 #include <optional>

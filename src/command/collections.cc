@@ -2,6 +2,7 @@
 #include <map>
 
 #include "base/coding.h"
+#include "catalog/unfinished_output.h"
 #include "collation/spec.h"
 #include "command/batches.h"
 #include "command/client.h"
@@ -118,6 +119,9 @@ bson::Document DescribeCollection(const store::CollectionView& collection, uint6
     out.Close().Close();
   }
   out.Close().Open("info").Add("readOnly", false);
+  if (catalog::UnfinishedOutput::Parse(CollectionOf(collection.definition().ns))) {
+    out.Add("unfinishedOutput", collection.definition().output_owner != 0);
+  }
   AddFormat(out.Add("uuid", bson::Binary{uuid, kUuidSubtype}), collection.definition().format);
   return out.Close().Add("idIndex", index::DescribeIdIndex(collection.definition())).Finish();
 }

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "base/coding.h"
 #include "catalog/unfinished_output.h"
 #include "command/users.h"
 #include "job/engine.h"
@@ -30,6 +31,11 @@ void CheckAllowed(const catalog::Catalog& catalog, const catalog::Change& change
 }
 
 }  // namespace
+
+uint64_t OutputOwner(Term term) {
+  static const std::string process = RandomBytes(sizeof(uint64_t));
+  return Checksum(process, term.number()) | 1;
+}
 
 OutputWriter::OutputWriter(Call& call)
     : member_(call.member()),
@@ -82,6 +88,7 @@ std::string OutputWriter::CreateUnfinished(const catalog::CreateCollection& like
   const auto ns = std::make_shared<std::string>();
   const auto choose = [like, ns, term = term_, caller = caller_](const catalog::Catalog& catalog) {
     catalog::CreateCollection create = like;
+    create.output_owner = OutputOwner(term);
     create.ns = fmt::format("{}.{}", DatabaseOf(like.ns),
                             catalog::UnfinishedOutput{term, catalog.next_id}.Name());
     CheckAllowed(catalog, create, caller.get());

@@ -11,6 +11,10 @@
 
 namespace underway::command {
 
+// See catalog::Collection::output_owner. A restored set counts its terms anew, so the term alone
+// would not do.
+uint64_t OutputOwner(Term term);
+
 class OutputWriter {
  public:
   // The last two store a document in place of the one with its `_id`, and differ in their events.

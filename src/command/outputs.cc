@@ -5,7 +5,6 @@
 #include "aggregate/pipeline.h"
 #include "aggregate/views.h"
 #include "base/set_version.h"
-#include "catalog/unfinished_output.h"
 #include "collation/spec.h"
 #include "command/batches.h"
 #include "command/collection_options.h"
@@ -81,6 +80,17 @@ bson::Document Inheritance(const catalog::Collection* collection) {
   return out.Finish();
 }
 
+// A user may have put another collection in its place.
+void DropUnfinished(member::Member& member, const std::string& ns) {
+  member.writer().Change(
+      catalog::DropCollection{ns}, [](const auto&) {},
+      [ns](const catalog::Catalog& catalog) {
+        const catalog::Collection* collection = catalog.Find(ns);
+        if (collection == nullptr || collection->output_owner == 0)
+          Fail(Code::kNamespaceNotFound, "{} is no unfinished result", ns);
+      });
+}
+
 // One that is prepared to become unique is built as a unique one. That refuses duplicates, and
 // waits for the members that must be able to enforce it.
 void CopyIndexes(const catalog::Collection& from, const std::string& ns, OutputWriter& writer) {
@@ -113,9 +123,7 @@ void Out(const Task& task, OutputWriter& writer) {
       old != nullptr ? catalog::CreateCollection{task.into, old->format, old->keeps_images,
                                                  old->validation, old->collator}
                      : catalog::CreateCollection{task.into});
-  absl::Cleanup drop = [&] {
-    writer.member().writer().Change(catalog::DropCollection{ns}, [](const auto&) {});
-  };
+  absl::Cleanup drop = [&] { DropUnfinished(writer.member(), ns); };
   const auto id_in = [ns](const catalog::Catalog& catalog) {
     if (const catalog::Collection* collection = catalog.Find(ns)) return collection->id;
     Fail(Code::kQueryPlanKilled, "the unfinished result of $out was dropped");
@@ -389,15 +397,14 @@ void Outputs::Sweep() {
   if (term == 0 || std::exchange(swept_, term) == term) return;
   const auto snapshot = member_.store().Current();
   for (const auto& [ns, collection] : snapshot->catalog().collections) {
-    const auto output = catalog::UnfinishedOutput::Parse(CollectionOf(ns));
-    if (!output || output->id != collection->id || output->term == term) continue;
-    // A mirror's copy of another set's unfinished result is the mirror's to rename or drop.
+    if (collection->output_owner == 0 || collection->output_owner == OutputOwner(term)) continue;
+    // A mirror into this set may have taken an empty one for its copy.
     const auto is_mirrored = [&name = ns](const auto& item) {
       const catalog::WriteBlock& block = item.second;
       return block.incoming && block.scope.where.empty() && block.scope.Covers(name);
     };
     if (std::ranges::any_of(snapshot->catalog().write_blocks, is_mirrored)) continue;
-    member_.writer().Change(catalog::DropCollection{ns}, [](const auto&) {});
+    DropUnfinished(member_, ns);
   }
 }
 

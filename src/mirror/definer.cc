@@ -21,9 +21,9 @@ Listing Definer::ListOriginals(bool in_pause) {
   committed_ = originals;
   if (in_pause) source_.CheckNothingUndone();
   if (!control_.scope.where.empty()) {
-    awaits_output_ = EraseUnfinishedOutputs(source_.set(), originals);
+    awaits_output_ = EraseUnfinishedOutputs(originals);
   } else if (in_pause) {
-    EraseUnfinishedOutputs(source_.set(), originals);
+    EraseUnfinishedOutputs(originals);
   }
   return originals;
 }

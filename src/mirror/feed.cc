@@ -38,7 +38,7 @@ bson::Document ShareStage(size_t lane, size_t lanes) {
 bool TidiesOutput(const Set& source, bson::View event) {
   const std::string_view kind = ToString(Field(event, "operationType"));
   return (kind == "drop" || kind == "createIndexes") &&
-         source.IsUnfinishedOutput(ToString(Field(ToDocument(Field(event, "ns")), "coll")));
+         source.MayBeUnfinishedOutput(ToString(Field(ToDocument(Field(event, "ns")), "coll")));
 }
 
 // MongoDB puts a database's name into a regular expression, without escaping all that it should. It

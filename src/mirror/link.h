@@ -33,7 +33,7 @@ struct Set {
   static Set Connect(const client::Uri& uri);
 
   // Whether Underway fills a collection of this name for a $out. No write block stops its drop.
-  bool IsUnfinishedOutput(std::string_view collection) const {
+  bool MayBeUnfinishedOutput(std::string_view collection) const {
     return is_underway && catalog::UnfinishedOutput::Parse(collection);
   }
 

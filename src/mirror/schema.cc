@@ -25,8 +25,12 @@ std::map<std::string, std::string> NamesByUuid(const Listing& listing) {
 
 std::string DatabaseOf(const std::string& ns) { return Namespace::Parse(ns).database; }
 
-bool IsUnfinishedOutput(const Set& set, std::string_view ns) {
-  return set.IsUnfinishedOutput(Namespace::Parse(ns).collection);
+bool IsUnfinishedOutput(Link& link, std::string_view ns) {
+  const Namespace name = Namespace::Parse(ns);
+  if (!link.set().MayBeUnfinishedOutput(name.collection)) return false;
+  const Listing listing = List(link, {.database = name.database});
+  const auto found = listing.find(std::string(ns));
+  return found == listing.end() || found->second.is_unfinished_output;
 }
 
 bool IsBuilding(Link& link, const Namespace& ns) {
@@ -156,8 +160,7 @@ class Matcher {
   }
 
   void RequireEmpty(const std::string& ns, const Listed& copy) {
-    if (!copy.is_view && !IsUnfinishedOutput(target_.set(), ns) &&
-        target_.HasMatch(Namespace::Parse(ns), {})) {
+    if (!copy.is_view && !copy.is_unfinished_output && target_.HasMatch(Namespace::Parse(ns), {})) {
       throw Halt("{} has documents in the target that the mirror did not write", ns);
     }
   }
@@ -190,7 +193,7 @@ class Matcher {
     for (const auto& [ns, pair] : pairs_) paired.insert(pair.target_uuid);
     for (const auto& [ns, copy] : Listing(copies_)) {
       // Under the mirror's block, no $out of the target can end.
-      const bool is_own = names_.contains(ns) || IsUnfinishedOutput(target_.set(), ns);
+      const bool is_own = names_.contains(ns) || copy.is_unfinished_output;
       if (paired.contains(copy.uuid) || !is_own) continue;
       RequireEmpty(ns, copy);
       const auto original = originals_.find(ns);
@@ -294,9 +297,14 @@ Listing List(Link& link, const Scope& scope) {
           name.starts_with("system.buckets.")) {
         return;
       }
-      const auto uuid = bson::Optional(ToDocument(Field(entry, "info")), "uuid", bson::ToBinary);
+      const bson::View info = ToDocument(Field(entry, "info"));
+      const auto uuid = bson::Optional(info, "uuid", bson::ToBinary);
       listing[ns] = {Hex(uuid.value_or("")), ToString(Field(entry, "type")) == "view",
                      bson::Document(ToDocument(Field(entry, "options")))};
+      // Release 0.6.0 does not say, and reserves the name.
+      listing[ns].is_unfinished_output =
+          uuid && link.set().MayBeUnfinishedOutput(name) &&
+          bson::Optional(info, "unfinishedOutput", bson::ToBool).value_or(true);
     });
     if (stores_views) AddStoredViews(link, database, scope, lists_views, listing);
   }
@@ -313,11 +321,9 @@ std::string CurrentUuid(const Set& set, const Listing& listing, const std::strin
   return uuid;
 }
 
-bool EraseUnfinishedOutputs(const Set& set, Listing& listing) {
-  const auto is_unfinished = [&](const auto& entry) {
-    return IsUnfinishedOutput(set, entry.first);
-  };
-  return std::erase_if(listing, is_unfinished) != 0;
+bool EraseUnfinishedOutputs(Listing& listing) {
+  return std::erase_if(listing,
+                       [](const auto& each) { return each.second.is_unfinished_output; }) != 0;
 }
 
 Indexes ListIndexes(Link& link, const Namespace& ns, Finished finished) {
@@ -425,7 +431,7 @@ bool HasJobs(Link& source, const Scope& scope) {
     const bson::View job = ToDocument(each);
     const std::string_view ns = ToString(Field(job, "ns"));
     return ToString(Field(job, "kind")) != "migration" && scope.Covers(ns) &&
-           !IsUnfinishedOutput(source.set(), ns);
+           !IsUnfinishedOutput(source, ns);
   });
 }
 

@@ -19,7 +19,8 @@ struct Listed {
   std::string uuid;  // In hexadecimal. A view has none.
   bool is_view = false;
   bson::Document options;
-  bool is_forgotten = false;  // A view that MongoDB stores, but neither lists nor serves.
+  bool is_forgotten = false;          // A view that MongoDB stores, but neither lists nor serves.
+  bool is_unfinished_output = false;  // Of a $out.
 };
 using Listing = std::map<std::string, Listed>;  // By namespace.
 
@@ -29,7 +30,7 @@ Listing List(Link& link, const Scope& scope);
 // What a UUID that the set once gave is in `listing`. A restore changes all of Underway's.
 std::string CurrentUuid(const Set& set, const Listing& listing, const std::string& uuid);
 // Takes out what a running $out fills. Returns whether there was any.
-bool EraseUnfinishedOutputs(const Set& set, Listing& listing);
+bool EraseUnfinishedOutputs(Listing& listing);
 
 // An Underway leader may finish its own copy of an index long after the set has committed it, and
 // only the commit has an event.

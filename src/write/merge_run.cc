@@ -14,7 +14,7 @@ std::optional<std::string> FindMatch(Draft& draft, const Rule* unique, bson::Vie
   if (unique != nullptr) {
     index::Keys keys;
     unique->generator.Generate(result, keys, {.op = Operation::Current()});
-    return keys.size() == 0 ? std::nullopt : draft.FindHolder({unique, std::string(keys[0])});
+    return keys.empty() ? std::nullopt : draft.FindHolder({unique, std::string(keys[0])});
   }
   if (draft.basis().rules->IdRule() != nullptr) return draft.FindId(result["_id"]);
   return bson::Key(result["_id"]);

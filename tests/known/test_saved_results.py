@@ -1,29 +1,25 @@
 """Open bugs of `$out` and `$merge`."""
 
-from concurrent.futures import ThreadPoolExecutor
-
-from harness import wait_until
+from harness import BINARY, wait_until
 from known_bugs import known_bug
 from pymongo.errors import NotPrimaryError
-from replica_tools import unfinished_output
-
-SLOW = {"$sum": {"$range": ["$_id", 2_000_000]}}
+from replica_tools import running_out
 
 
-@known_bug("KB1196", "a new leader drops a user's collection that is named like a $out's")
-def test_a_new_leader_drops_no_collection_of_a_user(make_set):
-    members = make_set(1)
-    client = members.client
-    mine = unfinished_output(client.shop, 0)  # By a user's create and rename.
-    mine.insert_one({})
-    client.zoo.c.insert_many({"_id": n} for n in range(5000))
-    with ThreadPoolExecutor() as pool:
-        # A real unfinished result, which is the last that a leader drops.
-        pool.submit(client.zoo.c.aggregate, [{"$set": {"n": SLOW}}, {"$out": "t"}])
-        wait_until(lambda: len(client.zoo.list_collection_names()) == 2, "the $out to begin")
-        members.members[0].restart()
-    wait_until(lambda: client.zoo.list_collection_names() == ["c"], "the leader's clean-up")
-    assert mine.count_documents({}) == 1
+@known_bug("KB1483", "an unfinished $out of release 0.6.0 is never dropped")
+def test_a_new_leader_drops_the_unfinished_output_of_an_old_one(make_set, release_0_6_0):
+    members = make_set(1, start=False)
+    [member] = members.members
+    member.binary = release_0_6_0
+    running_out(members.start().client.shop)
+    member.kill()
+    member.binary = BINARY
+    client = members.start().client
+    running_out(client.zoo)  # The last that a leader drops.
+    member.kill()
+    members.start()
+    wait_until(lambda: not client.zoo.list_collection_names(), "the leader's clean-up")
+    assert client.shop.list_collection_names() == []
 
 
 @known_bug("KB849", "$out and $merge fail on a follower")

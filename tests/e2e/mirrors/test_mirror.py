@@ -15,7 +15,7 @@ from locked_set import ROOT, key_flags, make_locked_set, root_uri
 from mirror_tools import BLOCKED, assert_equal, contents, documents, traffic
 from mongodb import SHELL, MongoSet
 from refusals import refused
-from replica_tools import unfinished_output
+from replica_tools import running_out
 
 WITH_FAIL_POINTS = ["--setParameter", "enableTestCommands=1"]
 LONG_AGO = datetime.datetime(2000, 1, 1)
@@ -711,9 +711,10 @@ def test_a_new_leader_of_the_target_keeps_the_copy_of_an_unfinished_out(make_set
     source.client.shop.draft.rename(name)
     wait_until(lambda: target.client.shop.list_collection_names() == [name], "the copy's rename")
     [before] = target.client.shop.list_collections()
-    assert before["info"] == copy["info"]
-    unfinished_output(target.client.zoo, 0)  # The last that a leader drops.
-    target.members[0].restart()
+    assert before["info"] == copy["info"] | {"unfinishedOutput": False}
+    running_out(target.client.zoo)  # The last that a leader drops.
+    target.members[0].kill()
+    target.start()
     wait_until(lambda: not target.client.zoo.list_collection_names(), "the new leader's clean-up")
     assert list(target.client.shop.list_collections()) == [before]
     source.client.shop[name].rename("report")

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import wait_until
 from mirror_tools import BLOCKED, assert_equal, watched_mirror
-from replica_tools import unfinished_output
+from replica_tools import running_out, unfinished_output
 
 
 def test_the_pause_lists_the_indexes_only_of_redefined_collections(make_set, make_mirror):
@@ -63,8 +63,7 @@ def unfinished_outputs(db):
 
 
 def held_output(members):
-    term = members.client.admin.command("replSetGetStatus")["term"]
-    output = unfinished_output(members.client.shop, term)
+    output = running_out(members.client.shop)
     output.insert_one({"firm": 1})
     return output
 
@@ -117,6 +116,15 @@ def test_the_drop_of_a_failed_out_is_no_write_in_spite_of_the_block(make_set, ma
         mirror.finish()
     assert "restart" in seen
     assert_equal(mirror)
+
+
+@pytest.mark.parametrize("scope", [[], ["--where", '{"firm": 1}']])
+def test_a_collection_that_is_merely_named_like_an_output_moves(make_set, make_mirror, scope):
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    mine = unfinished_output(source.client.shop, 1)
+    mine.insert_one({"firm": 1})
+    make_mirror(source, target, *scope).start().following().finish()
+    assert list(target.client.shop[mine.name].find()) == list(mine.find())
 
 
 def test_the_way_back_begins_while_a_failed_out_lingers(make_set, make_mirror):

@@ -6,11 +6,11 @@ import resource
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import wait_until
+from harness import underway, wait_until
 from mongodb import MongoSet
 from pymongo.errors import OperationFailure, PyMongoError
 from refusals import refused
-from replica_tools import unfinished_output
+from replica_tools import running_out, unfinished_output
 
 ADD = [{"$set": {"n": {"$add": ["$n", "$$new.n"]}}}]
 
@@ -221,7 +221,20 @@ def test_a_new_leader_drops_no_collection_that_is_merely_named_like_an_output(ma
     names = [f"tmp.underway_out.{end}" for end in ("0.0123456789abcdef", "mine")]
     for name in names:
         members.client.shop[name].insert_one({})
-    unfinished_output(members.client.zoo, 0)  # The last that a leader drops.
-    members.members[0].restart()
+    names = sorted([*names, unfinished_output(members.client.shop, 0).name])
+    running_out(members.client.zoo)  # The last that a leader drops.
+    members.members[0].kill()
+    members.start()
     wait_until(lambda: not members.client.zoo.list_collection_names(), "the leader's clean-up")
     assert sorted(members.client.shop.list_collection_names()) == names
+
+
+def test_a_restored_set_drops_an_unfinished_output(make_set, tmp_path):
+    members = make_set(1)
+    running_out(members.client.shop)  # In the first term, with which the restored set begins too.
+    underway("backup", tmp_path / "saved", "--uri", members.uri)
+    members.members[0].kill()
+    restored = make_set(1, start=False, name="restored")
+    underway("restore", tmp_path / "saved", "--dir", restored.members[0].dir)
+    shop = restored.start().client.shop
+    wait_until(lambda: not shop.list_collection_names(), "the leader's clean-up")

@@ -1,7 +1,9 @@
 """What the tests of disks, catch-up and membership share."""
 
+import contextlib
 import os
 import subprocess
+import threading
 from pathlib import Path
 
 import pymongo
@@ -98,8 +100,23 @@ def shift_clock(member, seconds):
     member.env["CLOCK_SHIFT"] = str(link)
 
 
+def running_out(database):
+    """Starts a $out that gives nothing for hours, and returns its unfinished result."""
+    before = set(database.list_collection_names())
+    numbers = [{"$documents": [{"n": list(range(100_000))}]}, {"$unwind": "$n"}]
+    never = {"$expr": {"$lt": [{"$sum": {"$range": ["$n", 2_000_000]}}, 0]}}
+
+    def run():
+        with contextlib.suppress(PyMongoError):
+            database.aggregate([*numbers, {"$match": never}, {"$out": "never"}])
+
+    threading.Thread(target=run, daemon=True).start()
+    [name] = wait_until(lambda: set(database.list_collection_names()) - before, "the $out to begin")
+    return database[name]
+
+
 def unfinished_output(database, term):
-    """What a $out has made while its pipeline gives nothing, which no real one does at will."""
+    """A user's collection with the very name that a $out would have given it."""
     draft = database.create_collection("draft")
     [listed] = database.list_collections(filter={"name": "draft"})
     name = f"tmp.underway_out.{term}.{listed['info']['uuid'][8:].hex()}"
