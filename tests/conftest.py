@@ -4,7 +4,7 @@ import subprocess
 import uuid
 
 import pytest
-from harness import ROOT, ReplicaSet
+from harness import ROOT, ReplicaSet, lack
 from mirror_tools import Mirror
 from schedule import longest_first
 
@@ -72,7 +72,7 @@ def binary_of(release):
     script = ROOT / "tools" / "older-release.sh"
     result = subprocess.run([script, release], capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
-    return result.stdout.strip() or pytest.skip(result.stderr.strip())
+    return result.stdout.strip() or lack(result.stderr.strip())
 
 
 @pytest.fixture(scope="module")

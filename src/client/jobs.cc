@@ -136,8 +136,10 @@ bool HasResultOf(Client& client, bson::View job) {
          });
 }
 
+bool HasSucceeded(bson::View job) { return IsTruthy(job["committed"]) || PhaseOf(job) == "done"; }
+
 void RequireSuccess(Client& client, int64_t id, bson::View last_seen) {
-  if (IsTruthy(last_seen["committed"]) || PhaseOf(last_seen) == "done") return;
+  if (HasSucceeded(last_seen)) return;
   if (last_seen.empty())
     Fail(Code::kNoSuchKey, "job {} has ended, and its outcome is no longer kept", id);
   if (!HasResultOf(client, last_seen))
@@ -157,7 +159,7 @@ bool Hears(Client& client, const std::string& listener, const std::string& speak
 // Such a member gets on with a job only when it returns, like one that is down.
 bool IsCutOff(Client& client, const std::string& leader, const std::string& member) {
   try {
-    return !Hears(client, leader, member);
+    return !Hears(client, leader, member) || !Hears(client, member, leader);
   } catch (const Error& error) {
     if (!MayRetry(error)) throw;
     return false;
@@ -320,7 +322,7 @@ void AwaitJob(Client& client, int64_t id, const std::function<void(const SetJobs
     std::erase_if(members, [](const MemberJobs& member) { return !member.server.votes; });
     for (const MemberJobs& member : members) {
       const bson::View job = member.Find(id);
-      if (!job.empty() && !IsTruthy(last_seen["committed"])) last_seen = bson::Document(job);
+      if (!job.empty() && !HasSucceeded(last_seen)) last_seen = bson::Document(job);
     }
     const auto leader = std::ranges::find(
         members, Role::kLeader, [](const MemberJobs& member) { return member.server.role; });

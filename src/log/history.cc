@@ -23,18 +23,20 @@ constexpr size_t kSampledExtents = 4;
   Fail(Code::kDataCorruptionDetected, "the history file {} is damaged", name);
 }
 
-// Whether the log has already compressed most of it, by a sample.
+// Whether the log has already compressed it so well that little is left to gain, by a sample.
 bool IsDense(File& file, uint64_t salt) {
   const std::vector<Extent> extents = ReadIndex(file, salt).value_or(std::vector<Extent>());
   uint64_t stored = 0;
   uint64_t plain = 0;
+  uint64_t least = 0;
   for (size_t i = 0; i < extents.size(); i += 1 + extents.size() / kSampledExtents) {
     const auto entries = ReadExtent(file, salt, extents[i], extents[i].first);
     if (!entries) return false;
     stored += extents[i].bytes;
+    least += CompressedFrame(*entries, salt).size();
     for (const raft::Entry& entry : *entries) plain += entry.payload.size();
   }
-  return stored < plain / 3 * 2;
+  return stored < plain / 3 * 2 && stored < 2 * least;
 }
 
 // False if it was called off.

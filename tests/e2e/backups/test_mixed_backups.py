@@ -4,6 +4,7 @@ import contextlib
 import json
 import shutil
 
+import bson
 import pymongo
 import pytest
 from harness import underway, wait_until
@@ -43,6 +44,9 @@ def remove_origins(backups):
     """Releases before 0.5 wrote none."""
     for backup in backups:
         (backup / "ORIGIN").unlink()
+        manifest = bson.decode((backup / "manifest").read_bytes())
+        del manifest["origin"]
+        (backup / "manifest").write_bytes(bson.encode(manifest))
 
 
 def restore(members, backups):

@@ -1,5 +1,6 @@
 """What the log trims is kept, compressed, unless the operator has bounded the log."""
 
+import pytest
 from harness import wait_until
 
 SHORT_LOG = ["--log-retention-mb", "1"]
@@ -15,10 +16,10 @@ def fill(members, batch=100):
     return log / "history"
 
 
-def test_trimmed_segments_are_compressed_and_outlast_a_crash(make_set):
+@pytest.mark.parametrize("batch", [2, 100])  # After a slow sync the log compresses the larger.
+def test_trimmed_segments_are_compressed_and_outlast_a_crash(make_set, batch):
     members = make_set(1, [*SHORT_LOG, "--history-hours", "1"])
-    # After a slow sync the log itself compresses larger writes, and such a segment stays as it is.
-    history = fill(members, batch=2)
+    history = fill(members, batch)
     wait_until(lambda: {path.suffix for path in history.iterdir()} == {".zst"}, "compression")
     files = set(history.glob("*.zst"))
     assert len(files) > 10

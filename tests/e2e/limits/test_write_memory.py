@@ -5,6 +5,7 @@ import tarfile
 from pathlib import Path
 
 import bson
+import pytest
 from harness import underway, wait_until
 from job_tools import make_leader
 from old_directories import FIXTURES, FLAGS, at_its_name
@@ -102,6 +103,7 @@ def test_a_batch_stops_once_its_upserted_ids_fill_a_reply(make_set):
     assert len(bson.encode(reply)) < MAX_MESSAGE_BYTES
 
 
+@pytest.mark.timed  # The first transaction ends after a minute.
 def test_each_document_of_an_open_transaction_counts_with_its_lock(make_set):
     member = make_set(1).leader()
     for number in range(5):

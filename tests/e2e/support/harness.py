@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pymongo
+import pytest
 from pymongo.errors import PyMongoError
 
 ROOT = Path(__file__).resolve().parents[3]
@@ -70,6 +71,11 @@ def close_client(client):
             client.close()
 
     threading.Thread(target=close).start()
+
+
+def lack(what):
+    """Ends a test that this machine cannot run. CI must run them all."""
+    (pytest.fail if os.environ.get("CI") else pytest.skip)(what)
 
 
 def clear_marks(port):

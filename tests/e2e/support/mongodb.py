@@ -5,8 +5,7 @@ import os
 import shutil
 from pathlib import Path
 
-import pytest
-from harness import ROOT, TIMEOUT, Member, ReplicaSet, wait_until
+from harness import ROOT, TIMEOUT, Member, ReplicaSet, lack, wait_until
 
 INSTALLED = Path(os.environ.get("MONGOD", ROOT / "build" / "mongodb" / "bin" / "mongod"))
 MONGOD = str(INSTALLED) if INSTALLED.exists() else shutil.which("mongod")
@@ -31,7 +30,7 @@ class MongoMember(Member):
 class MongoSet(ReplicaSet):
     def __init__(self, *args, name="mongo", **options):
         if MONGOD is None:
-            pytest.skip("needs MongoDB: install micromamba and run `make mongodb`")
+            lack("needs MongoDB: install micromamba and run `make mongodb`")
         self.initiated = False
         super().__init__(*args, name=name, **options)
 

@@ -3,7 +3,7 @@
 import contextlib
 import subprocess
 
-import pytest
+from harness import lack
 from pymongo.errors import OperationFailure
 
 OUT_OF_DISK_SPACE = 14031
@@ -15,7 +15,7 @@ def own_disk(member, megabytes, part=""):
     place.mkdir(parents=True, exist_ok=True)
     command = ["mount", "-t", "tmpfs", "-o", f"size={megabytes}m,mode=700", "tmpfs", place]
     if subprocess.run(command, capture_output=True, check=False).returncode != 0:
-        pytest.skip("it needs the right to mount")
+        lack("it needs the right to mount")
     try:
         yield
     finally:

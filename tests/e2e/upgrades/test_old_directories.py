@@ -1,6 +1,7 @@
 """Directories of earlier commits open, finish their jobs, migrate and give the same answers."""
 
 import tarfile
+from pathlib import Path
 
 import bson
 import old_features
@@ -9,25 +10,23 @@ from harness import clear_marks, wait_until
 from old_directories import FIXTURES, FLAGS, PORT, answers, notes, unpack
 
 INDEXES = {"_id_", "firm_1_total_-1", "tags_1", "any_1", "serial_1", "total_1"}
+DIRECTORIES = [
+    ("format-1-first-version", 1),
+    ("format-2-first-version", 2),
+    ("format-2-release-0.1.0", 2),
+    ("format-1-release-0.2.0", 1),
+    ("format-2-release-0.3.0", 2),
+    ("format-1-release-0.3.1", 1),
+    ("format-2-release-0.4.0", 2),
+    ("format-1-release-0.4.1", 1),
+    ("format-2-release-0.5.0", 2),
+    ("format-1-release-0.5.1", 1),
+    ("format-2-release-0.5.2", 2),
+    ("format-2-release-0.6.0", 2),
+]
 
 
-@pytest.mark.parametrize(
-    ("name", "written_in"),
-    [
-        ("format-1-first-version", 1),
-        ("format-2-first-version", 2),
-        ("format-2-release-0.1.0", 2),
-        ("format-1-release-0.2.0", 1),
-        ("format-2-release-0.3.0", 2),
-        ("format-1-release-0.3.1", 1),
-        ("format-2-release-0.4.0", 2),
-        ("format-1-release-0.4.1", 1),
-        ("format-2-release-0.5.0", 2),
-        ("format-1-release-0.5.1", 1),
-        ("format-2-release-0.5.2", 2),
-        ("format-2-release-0.6.0", 2),
-    ],
-)
+@pytest.mark.parametrize(("name", "written_in"), DIRECTORIES)
 def test_an_old_directory_answers_the_same(make_set, name, written_in):
     replica_set = make_set(1, FLAGS, start=False)
     with tarfile.open(FIXTURES / f"{name}.tar.xz") as archive:
@@ -67,6 +66,27 @@ def test_an_old_directory_answers_the_same(make_set, name, written_in):
         replica_set.start()
         shop, admin = member.client.shop, member.client.admin
         check(to)
+
+
+@pytest.mark.timed  # No other test may use this name's crash mark meanwhile.
+def test_an_old_directory_answers_the_same_after_a_plain_crash(make_set):
+    for name, written_in in DIRECTORIES:
+        clear_marks(PORT)
+        replica_set = make_set(1, FLAGS, start=False)
+        recorded = bson.decode((unpack(name, replica_set.root) / "answers.bson").read_bytes())
+        member = replica_set.start().members[0]
+        [paused] = (job for job in member.jobs() if job["paused"])
+        member.client.admin.command("controlJob", paused["id"], action="limit", docsPerSecond=0)
+        member.client.admin.command("controlJob", paused["id"], action="resume")
+        for to in (3 - written_in, written_in):
+            cluster = {"clusterBy": "firm"} if to == 2 else {}
+            wait_until(lambda member=member: not member.jobs(), "the jobs")
+            member.client.shop.command("migrate", "invoices", to=to, **cluster)
+            member.kill()
+            assert any(Path("/dev/shm").glob(f"underway-*-{PORT}"))
+            replica_set.start()
+            assert answers(member) == recorded["answers"], name
+        replica_set.kill_all()
 
 
 @pytest.mark.parametrize("name", ["format-2-release-0.6.0"])

@@ -1,12 +1,15 @@
 """`underway update` and `delete`, on one set and on a fleet."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import bson
 import pytest
-from harness import underway
+from cut_tools import fault, start
+from harness import underway, wait_until
+from job_tools import make_leader
 from relay import relay, reply_to
-from statement_tools import ROWS, SMALL_ATOMIC, counts, load, slow_one
+from statement_tools import ROWS, SMALL_ATOMIC, counts, load, running, slow_one
 
 UNMARKED = '{"raised": {"$exists": false}}'
 RAISE = '{"$inc": {"n": 1}, "$set": {"raised": true}}'
@@ -142,3 +145,25 @@ def test_nor_on_the_word_of_a_member_that_has_yet_to_apply_it(make_set):
         return forward(request)
 
     assert update_with_a_lost_reply(make_set(1), answer=as_a_deposed_leader).returncode == 0
+
+
+@pytest.mark.parametrize("both_ways", [True, False])
+def test_a_backfill_is_done_though_a_follower_is_cut_off(make_set, both_ways):
+    members = start(make_set(3, SMALL_ATOMIC, start=False))
+    leader, other, far = sorted(members.members, key=lambda member: member.address)
+    make_leader(members, leader)
+    invoices = load(members.client.shop.c)
+    words = ["update", "shop.c", UNMARKED, RAISE, "--docs-per-second", 1, "--uri", members.uri]
+    with ThreadPoolExecutor() as pool:
+        command = pool.submit(underway, *words)
+        job = wait_until(lambda: running(far), "the job")
+        for near in (leader, other):
+            fault(near, far.port)
+            if both_ways:
+                fault(far, near.port)
+        for near in (leader, other):
+            near.restart()  # That ends the connections which it has.
+        admin = members.client.admin
+        wait_until(lambda: admin.command("controlJob", job["id"], action="limit", docsPerSecond=0))
+        command.result()
+    assert counts(invoices) == {1: ROWS}

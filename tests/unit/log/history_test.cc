@@ -100,6 +100,23 @@ TEST_F(HistoryTest, HoldsWhatTheLogTrimmedButNoReplacedEntry) {
   EXPECT_EQ(ReadFrom(24), base);
 }
 
+TEST_F(HistoryTest, WhatTheLogCompressedOnlyInPartIsWrittenAgain) {
+  log_->Reset(1, {.config = {.version = 1, .members = {{"a:1"}}, .set_version = kSetVersion7}});
+  compress_time_ = std::chrono::hours(1);
+  // Every sixth entry is a commit by itself, which is too small to be compressed.
+  for (uint64_t first = 1; first < 300; first += 6) Write(1, Position(first), Position(first + 5));
+  Trim(280);
+  size_t writes = 0;
+  const auto count = [&](size_t written, const std::function<void()>& step) {
+    writes += written > 0 ? 1 : 0;
+    return Unpaced(written, step);
+  };
+  while (history_->CompressOne(count)) {
+  }
+  EXPECT_GT(Files().size(), 2);
+  EXPECT_GE(writes, Files().size());
+}
+
 TEST_F(HistoryTest, WhatTheLogCompressedIsNotWrittenAgain) {
   log_->Reset(1, {.config = {.version = 1, .members = {{"a:1"}}, .set_version = kSetVersion7}});
   compress_time_ = std::chrono::hours(1);
