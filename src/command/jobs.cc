@@ -104,6 +104,12 @@ Listing ReadListing(member::Member& member, bool all) {
 void AddListing(Call& call, Listing listing) {
   constexpr size_t kMaxDetailedBytes = 1 << 20;
   std::vector<bson::Document>& jobs = listing.jobs;
+  int64_t forgotten_before = 0;  // The job that says so may be one that the user cannot see.
+  for (const bson::Document& job : jobs) {
+    if (IsTruthy(job["earlierJobsForgotten"]))
+      forgotten_before = std::max(forgotten_before, ToInteger(Field(job, "id")));
+  }
+  if (forgotten_before != 0) call.reply().Add("jobsForgottenBefore", forgotten_before);
   std::erase_if(jobs, [&](const bson::Document& job) {
     const auth::Level needed = job["error"].missing() ? auth::Level::kMonitor : auth::Level::kRead;
     return !call.Allows(needed, DatabaseOf(ToString(Field(job, "ns"))));

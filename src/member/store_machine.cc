@@ -43,6 +43,7 @@ std::string StoreMachine::ReadCheckpoint(const std::filesystem::path& file, uint
   if (done < size) reader.Read(offset + done, size - done, bytes.data() + done);
   return bytes;
 } catch (const Error& error) {
+  if (error.code() == Code::kDataCorruptionDetected) store_.Recheck(file);
   Fail(Code::kNoSuchKey, "the checkpoint has lost a file: {}", error.what());
 }
 
