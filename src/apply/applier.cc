@@ -1,16 +1,18 @@
 #include "apply/applier.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <mutex>
 #include <optional>
 #include <vector>
 
 #include "apply/leftover_thread.h"
-#include "apply/net_changes.h"
 #include "apply/pieces.h"
 #include "apply/pins.h"
+#include "apply/step_writer.h"
+#include "base/logging.h"
 #include "base/metrics.h"
-#include "base/pool.h"
 #include "base/prefetch.h"
 #include "catalog/change.h"
 #include "effect/entry.h"
@@ -23,10 +25,8 @@ using store::Step;
 
 // A step ends once its entries reach this size, so that memtables and jobs get their turn.
 constexpr size_t kStepBytes = 4 << 20;
-// Entries that turn out to write more than this do not share a step.
-constexpr int64_t kMaxSharedStepBytes = 32 << 20;
-// More shares than threads, so that a slow thread holds up little.
-constexpr size_t kSharesPerThread = 4;
+// The check between steps leaves room for a step of this size.
+constexpr uint64_t kSmallStepBytes = 256 << 10;
 // With few cores a helper only takes a request's, so it waits until apply is far behind.
 constexpr int kManyCores = 8;
 constexpr size_t kLeastShare = 200;
@@ -45,13 +45,6 @@ size_t IndexWeight(const effect::Write& write, size_t indexes) {
   return size - logged + indexes * size * size / 24 / kWorstToWeight;
 }
 
-// That bound holds only while a key has each byte of its document at most once. Paths can overlap,
-// a collated key can be far longer than its string, and a term shorter than any element.
-bool MayOutweigh(const store::BoundTarget& bound) {
-  const index::KeyGenerator* generator = bound.function->generator();
-  return generator != nullptr && (!generator->decodable() || generator->text() != nullptr);
-}
-
 size_t LeastShare(const store::Store& store) {
   return store.scheduler().machine().threads() < kManyCores ? kLeastShareOnFewCores : kLeastShare;
 }
@@ -60,6 +53,16 @@ size_t LeastShare(const store::Store& store) {
 void PrefetchEntry(std::string_view payload) {
   constexpr size_t kMostBytes = 1280;
   Prefetch(payload.data(), std::min(payload.size(), kMostBytes));
+}
+
+// Queries do without the index until a job has built it again.
+void GiveUp(store::IndexOfCollection index, Position position, Step& step) {
+  const catalog::Collection& definition = step.before().FindCollection(index.first)->definition();
+  const store::Target* target = step.layout(index.first).live.FindIndex(index.second);
+  if (target == nullptr) return;
+  LogWarning("log entry {} is too costly for the index {} of {}: it is built again", position,
+             definition.FindIndex(index.second)->spec.name, definition.ns);
+  step.AbandonIndex(target->prefix);
 }
 
 // Null if the change is refused or changes nothing.
@@ -82,13 +85,17 @@ struct Applier::State {
     Position position;
     Stamp stamp;
   };
+  // Each ends a step that has written nothing.
   struct StepTooLarge {};
+  struct NoRoom {
+    uint64_t bytes;
+  };
+  struct Excess {
+    store::IndexOfCollection index;
+  };
 
   State(store::Store& applied_to, int threads, size_t share)
-      : store(applied_to),
-        helpers("apply-helper", threads - 1),
-        least_share(share),
-        leftovers(applied_to) {
+      : store(applied_to), writer(threads, share), leftovers(applied_to) {
     LoadStamp();
   }
 
@@ -97,11 +104,12 @@ struct Applier::State {
     changed_at = snapshot->position();
     stored_stamp = snapshot->ReadStamp();
     stamps.Reset(stored_stamp);
+    wanted_bytes = 0;
   }
 
   // `position` is that of the entry in hand, or of the one before it.
   Stamp StampAt(Position position) const {
-    return position == in_hand ? stamps.last() : stamp_before;
+    return position == in_hand ? stamp_in_hand : stamp_before;
   }
   void Advance(Step& step, Position position) { Advance(step, position, StampAt(position)); }
 
@@ -115,13 +123,12 @@ struct Applier::State {
   void FinishRun(Position through) {
     if (through == applied) return;
     const Boundary end{run.size(), through, StampAt(through)};
-    try {
-      WriteStep(0, end, measures_run && boundaries.size() > 1 ? kMaxSharedStepBytes : INT64_MAX);
-    } catch (const StepTooLarge&) {
-      // The leader has limited what each entry writes.
+    if (boundaries.size() <= 1) {
+      WriteAlone(0, end, kSmallStepBytes);
+    } else if (!WriteTogether(end)) {
       boundaries.back() = end;
       for (size_t first = 0; const Boundary& boundary : boundaries) {
-        WriteStep(std::exchange(first, boundary.parts), boundary, INT64_MAX);
+        WriteAlone(std::exchange(first, boundary.parts), boundary, 0);
       }
     }
     ClearRun();
@@ -130,51 +137,61 @@ struct Applier::State {
   void ClearRun() {
     run.clear();
     boundaries.clear();
-    measures_run = false;
     run_bytes = 0;
     before_run.reset();
   }
 
-  // Throws StepTooLarge, with nothing written, if it would write over `most_bytes`.
-  void WriteStep(size_t first_part, const Boundary& end, int64_t most_bytes) {
-    const auto start = Clock::now();
-    store.Run([&](Step& step) {
-      changes.Clear();
-      for (const effect::Writes& writes : std::span(run).first(end.parts).subspan(first_part)) {
-        if (writes.pieces != 0) pieces.Commit(writes, step);
-        changes.Add(writes, step);
-        applied_writes.Add(static_cast<int64_t>(writes.writes.size()));
+  // False, with nothing written, if the entries are too much for one step or for the disk.
+  bool WriteTogether(const Boundary& end) try {
+    WriteStep(0, end, /*alone=*/false, kSmallStepBytes, {});
+    return true;
+  } catch (const StepTooLarge&) {
+    return false;
+  } catch (const NoRoom&) {
+    return false;
+  }
+
+  void WriteAlone(size_t first_part, const Boundary& end, uint64_t unasked_bytes) {
+    for (store::GivenUp given_up;;) {
+      try {
+        WriteStep(first_part, end, /*alone=*/true, unasked_bytes, given_up);
+        if (!given_up.empty()) TellListeners();
+        return;
+      } catch (const Excess& excess) {
+        given_up.push_back(excess.index);
       }
-      const bool fits = WriteChanges(step, most_bytes);
-      changes.Clear();  // Its records must not outlive their snapshot.
-      if (!fits) throw StepTooLarge{};
+    }
+  }
+
+  void WriteStep(size_t first_part, const Boundary& end, bool alone, uint64_t unasked_bytes,
+                 const store::GivenUp& given_up) {
+    const auto start = Clock::now();
+    const auto parts = std::span(run).first(end.parts).subspan(first_part);
+    const bool commits_pieces = !parts.empty() && parts.back().pieces != 0;
+    store.Run([&](Step& step) {
+      const absl::Cleanup clear = [this] {
+        writer.Clear();  // Its records must not outlive their snapshot.
+        pieces.Abandon();
+      };
+      Weight weight;
+      if (commits_pieces) weight = pieces.Prepare(parts.back(), step, given_up);
+      if (weight.excess) throw Excess{*weight.excess};
+      for (const effect::Writes& writes : parts) writer.Add(writes, step);
+      std::optional<Weight> own = writer.Prepare(step, given_up);
+      if (!own && !alone) throw StepTooLarge{};
+      if (!own) own = writer.Weigh(step, given_up);
+      if (own->excess) throw Excess{*own->excess};
+      const uint64_t bytes = weight.bytes + own->bytes;
+      if (bytes > unasked_bytes && !(*has_room)(bytes)) throw NoRoom{bytes};
+      if (commits_pieces) pieces.Commit(step);
+      writer.Write(step, given_up);
+      for (const store::IndexOfCollection& index : given_up) GiveUp(index, end.position, step);
       Advance(step, end.position, end.stamp);
     });
+    for (const effect::Writes& writes : parts) applied_writes.Add(std::ssize(writes.writes));
     step_time.Record(Clock::now() - start);
     leftovers.Observe();
     applied = end.position;
-  }
-
-  bool WriteChanges(Step& step, int64_t most_bytes) {
-    std::atomic<int64_t> room = most_bytes;
-    const size_t shares =
-        std::min(changes.size() / least_share, (helpers.most_threads() + 1) * kSharesPerThread);
-    if (shares < 2 || helpers.most_threads() == 0) {
-      changes.Fill(step.batch(), 0, 1, room);
-      return room >= 0;
-    }
-    std::vector<std::unique_ptr<store::Batch>> batches(shares);
-    const auto write = [&](size_t share) {
-      step.WriteAhead(*std::exchange(batches[share], nullptr));
-    };
-    const bool may_give_up = most_bytes != INT64_MAX;
-    helpers.ParallelFor(shares, [&](size_t share) {
-      batches[share] = std::make_unique<store::Batch>(step.before());
-      changes.Fill(*batches[share], share, shares, room);
-      if (!may_give_up) write(share);
-    });
-    if (may_give_up && room >= 0) helpers.ParallelFor(shares, write);
-    return room >= 0;
   }
 
   void ChangeCatalog(Position position, const catalog::Change& change, int64_t wall_ms) {
@@ -186,6 +203,10 @@ struct Applier::State {
       Advance(step, position);
     });
     applied = position;
+    TellListeners();
+  }
+
+  void TellListeners() {
     const std::shared_ptr<const store::Snapshot> snapshot = store.Current();
     const std::lock_guard lock(listeners_mutex);
     for (const Listener& listener : listeners) listener(snapshot);
@@ -203,14 +224,14 @@ struct Applier::State {
     const bool commits_pieces = writes.pieces != 0;
     run_bytes += logged_bytes;
     Gather(std::move(writes));
-    boundaries.push_back({run.size(), position, stamps.last()});
+    boundaries.push_back({run.size(), position, stamp_in_hand});
     if (commits_pieces || run_bytes >= kStepBytes) FinishRun(position);
   }
 
   void TakeTransaction(Position position, effect::Transaction transaction, size_t logged_bytes) {
     run_bytes += logged_bytes;
     for (effect::Writes& part : transaction.parts) Gather(std::move(part));
-    boundaries.push_back({run.size(), position, stamps.last()});
+    boundaries.push_back({run.size(), position, stamp_in_hand});
     if (run_bytes >= kStepBytes) FinishRun(position);
   }
 
@@ -219,8 +240,6 @@ struct Applier::State {
     const store::CollectionView* collection = before_run->FindCollection(writes.collection);
     const size_t indexes = collection != nullptr ? collection->definition().indexes.size() : 0;
     for (const effect::Write& write : writes.writes) run_bytes += IndexWeight(write, indexes);
-    measures_run = measures_run || (collection != nullptr &&
-                                    std::ranges::any_of(collection->targets(), MayOutweigh));
     run.push_back(std::move(writes));
   }
 
@@ -233,10 +252,9 @@ struct Applier::State {
     applied = position;
   }
 
-  // False if the entry must wait for room.
-  bool Take(const Committed& committed, const HasRoom& has_room) {
+  void Take(const Committed& committed) {
     const Position position = in_hand = committed.position;
-    stamp_before = stamps.last();
+    stamp_before = stamp_in_hand;
     if (committed.history != history) {
       FinishRun(position - 1);
       history = committed.history;
@@ -248,16 +266,19 @@ struct Applier::State {
     if (committed.payload.empty()) {
       store.finished_indexes().OnTermStart(position);
       pieces.Forget();
-      return true;
+      return;
     }
     effect::Entry entry = effect::Decode(committed.payload);
     const auto* commit = std::get_if<effect::Writes>(&entry.body);
     if (commit != nullptr && commit->pieces != 0) {
       FinishRun(position - 1);
       store.Settle();
-      if (!has_room(pieces.CommitBytes(*store.Current()))) return false;
     }
-    if (const auto stamp = effect::StampOf(committed.payload)) stamps.Add(position, *stamp);
+    if (const auto stamp = effect::StampOf(committed.payload)) {
+      stamps.Add(position, *stamp);
+      stamp_in_hand = {std::max(stamp_in_hand.wall_ms, stamp->wall_ms),
+                       std::max(stamp_in_hand.time_base, stamp->time_base)};
+    }
     if (!std::holds_alternative<effect::Tick>(entry.body)) {
       changed_at.store(position, std::memory_order_release);
     }
@@ -274,7 +295,6 @@ struct Applier::State {
                    },
                },
                entry.body);
-    return true;
   }
 
   void Announce(std::span<const Committed> entries) {
@@ -283,21 +303,21 @@ struct Applier::State {
   }
 
   store::Store& store;
-  Pool helpers;
-  const size_t least_share;
+  StepWriter writer;
+  const HasRoom* has_room = nullptr;  // Of the call at hand.
+  uint64_t wanted_bytes = 0;          // By the next entry, which found no room.
   Position applied = 0;
   History history;  // Of the entries since then.
   Position in_hand = 0;
   std::atomic<Position> changed_at;  // No later entry has changed what readers see.
   RecentStamps stamps;
-  Stamp stamp_before;  // The entry in hand.
+  Stamp stamp_in_hand;  // `stamps` may be ahead of it after a refusal.
+  Stamp stamp_before;
   Stamp stored_stamp;
   std::vector<effect::Writes> run;
   std::vector<Boundary> boundaries;
   size_t run_bytes = 0;
-  bool measures_run = false;  // `run_bytes` does not bound what it writes.
   std::shared_ptr<const store::Snapshot> before_run;
-  NetChanges changes;
   Pieces pieces;
   LeftoverThread leftovers;
 
@@ -320,20 +340,28 @@ size_t Applier::Apply(std::span<const Committed> entries, const HasRoom& has_roo
   s.ClearRun();
   s.leftovers.Observe();  // The store may have been installed anew.
   store::FinishedIndexes& finished = s.store.finished_indexes();
-  Position position = s.applied = s.store.Current()->position();
-  size_t count = 0;
-  for (const Committed& committed : entries) {
-    CHECK(committed.position == position + 1);
-    if (count != 0 && s.applied == position && !has_room(0)) break;
-    if (&committed != &entries.back()) PrefetchEntry((&committed)[1].payload);
-    if (!s.Take(committed, has_room)) break;
-    ++position;
-    ++count;
-    if (position != finished.awaited()) continue;
+  const Position first = s.applied = s.store.Current()->position();
+  if (s.wanted_bytes != 0 && !has_room(s.wanted_bytes)) return 0;
+  s.wanted_bytes = 0;
+  s.has_room = &has_room;
+  s.stamp_in_hand = s.stored_stamp;
+  try {
+    Position position = first;
+    for (const Committed& committed : entries) {
+      CHECK(committed.position == position + 1);
+      if (position != first && s.applied == position && !has_room(0)) break;
+      if (&committed != &entries.back()) PrefetchEntry((&committed)[1].payload);
+      s.Take(committed);
+      if (++position != finished.awaited()) continue;
+      s.FinishRun(position);
+      finished.Restore();
+    }
     s.FinishRun(position);
-    finished.Restore();
+  } catch (const State::NoRoom& lack) {
+    s.wanted_bytes = lack.bytes;
+    s.ClearRun();
   }
-  s.FinishRun(position);
+  const size_t count = s.applied.number() - first.number();
   if (count != 0) s.Announce(entries.first(count));
   return count;
 }

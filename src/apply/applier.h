@@ -28,8 +28,8 @@ class Applier {
   // Each payload is an encoded effect::Entry.
   // Throws if the disk fails or an entry is newer than this binary: the member must then stop.
   //
-  // It asks `has_room` between steps, and with their bytes before a commit of pieces. At a refusal
-  // it stops early. It returns how many entries it has applied.
+  // It asks `has_room` with 0 between steps, and with its bytes before a step that is not small. At
+  // a refusal it stops early. It returns how many entries it has applied.
   using HasRoom = std::function<bool(uint64_t bytes)>;
   size_t Apply(
       std::span<const Committed> entries, const HasRoom& has_room = [](uint64_t) { return true; });
@@ -39,7 +39,8 @@ class Applier {
   const RecentStamps& stamps() const;
 
   // Called on the apply thread, with the snapshot just published, after each entry that changes
-  // the catalog. It must not block. Listeners stay until the applier ends.
+  // the catalog, and when an index is given up. It must not block. Listeners stay until the applier
+  // ends.
   using Listener = std::function<void(const std::shared_ptr<const store::Snapshot>&)>;
   void OnCatalogChange(Listener listener);
   // The same after each Apply, with its entries. With none, the store has been replaced.

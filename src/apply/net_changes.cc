@@ -128,16 +128,11 @@ void NetChanges::Clear() {
 }
 
 void NetChanges::Fill(store::Batch& batch, size_t first, size_t stride,
-                      std::atomic<int64_t>& room) const {
-  constexpr size_t kTakenAtOnce = 64 << 10;
-  size_t taken = batch.bytes();
-  for (size_t i = first; i < documents_.size() && room >= 0; i += stride) {
+                      absl::FunctionRef<bool()> go_on) const {
+  for (size_t i = first; i < documents_.size(); i += stride) {
     const store::DocumentChange& change = documents_[i];
     change.patches.empty() ? batch.Change(change) : DeferAsOnePatch(change, batch);
-    const size_t made = batch.bytes() - taken;
-    if (made < kTakenAtOnce) continue;
-    room -= static_cast<int64_t>(made);
-    taken += made;
+    if (!go_on()) return;
   }
   for (size_t i = first; i < sessions_.size(); i += stride) {
     batch.SetSessionRecord(sessions_[i].key, sessions_[i].value);

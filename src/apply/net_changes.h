@@ -4,8 +4,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
-#include <atomic>
 #include <deque>
 #include <string>
 #include <string_view>
@@ -31,9 +31,10 @@ class NetChanges {
   void Clear();
 
   size_t size() const { return documents_.size() + sessions_.size(); }
-  // Adds every `stride`th change from `first` on, which spreads both kinds evenly. It takes the
-  // bytes that it makes from `room`, which threads may share, and stops once that is below zero.
-  void Fill(store::Batch& batch, size_t first, size_t stride, std::atomic<int64_t>& room) const;
+  // Adds every `stride`th change from `first` on, which spreads both kinds evenly. It calls
+  // `go_on` after each document, and stops if that is false.
+  void Fill(store::Batch& batch, size_t first, size_t stride,
+            absl::FunctionRef<bool()> go_on) const;
 
  private:
   store::Totals AddWrite(const store::CollectionView& collection, effect::Write write);

@@ -41,11 +41,13 @@ void RequireFit(bool fits) {
 
 class Pieces::Prepared {
  public:
-  Prepared(const store::Snapshot& snapshot, catalog::CollectionId collection)
-      : collection_(collection), layer_(std::make_shared<store::Layer>(snapshot, collection)) {}
+  Prepared(const store::Snapshot& snapshot, catalog::CollectionId collection,
+           store::GivenUp given_up = {})
+      : collection_(collection),
+        layer_(std::make_shared<store::Layer>(snapshot, collection)),
+        tally_(std::move(given_up)) {}
 
-  // Of its documents. It must not exceed what the leader found room for, or all would wait.
-  uint64_t bytes() const { return bytes_; }
+  Weight weight() const { return {bytes_ + tally_.bytes(), tally_.Excess()}; }
 
   bool Reaches(uint64_t pieces, const store::Snapshot& snapshot) const {
     return pieces_ == pieces && layer_->Fits(snapshot);
@@ -59,6 +61,7 @@ class Pieces::Prepared {
     }
     part_.append(piece.bytes);
     step.batch().Divert(layer_.get());
+    step.batch().Count(&tally_);
     step.batch().SetPiece(Number(pieces_++), std::nullopt);
     if (piece.bytes_to_come == 0) {
       const effect::Entry part = effect::Decode(layer_->Keep(std::exchange(part_, {})));
@@ -67,19 +70,26 @@ class Pieces::Prepared {
       AddPart(*writes, step);
     }
     step.batch().Divert(nullptr);
+    step.batch().Count(nullptr);
   }
 
-  void Commit(const effect::Writes& commit, Step& step) {
+  // It may be repeated.
+  void Conclude(const effect::Writes& commit) {
     Withdraw(commit.withdrawn);
     RequireFit(part_.empty() && doomed_ == 0 && commit.collection == collection_);
+  }
+
+  void Commit(Step& step) {
     if (collection_ != 0) {
       RequireFit(step.before().FindCollection(collection_) != nullptr);
       step.AddTotals(collection_, totals_);
     }
+    step.batch().Count(&tally_);  // For the indexes that are given up.
     for (const auto& [number, write] : oversized_) {
       const store::CollectionView& collection = *step.before().FindCollection(collection_);
       step.batch().Change(ChangeOf(collection, bson::Key(write.id()), write));
     }
+    step.batch().Count(nullptr);
     step.Adopt(std::move(layer_));
   }
 
@@ -89,6 +99,7 @@ class Pieces::Prepared {
     size_t end_item;
     store::Totals totals;
     int64_t bytes = 0;
+    uint64_t entry_bytes = 0;
     bool doomed = false;  // Its document has gone since it was evaluated, so it will be withdrawn.
   };
 
@@ -100,9 +111,11 @@ class Pieces::Prepared {
     for (const effect::Write& write : part.writes) {
       RequireFit(write.patch.empty());
       const size_t first_item = layer_->size();
+      const uint64_t counted = tally_.bytes();
       const bool doomed = !Change(write, step);
+      if (tally_.Excess()) return;
       writes_.push_back({first_item, layer_->size(), TotalsOf(write),
-                         std::ssize(write.document.bytes()), doomed});
+                         std::ssize(write.document.bytes()), tally_.bytes() - counted, doomed});
       Count(writes_.back(), 1);
     }
   }
@@ -129,6 +142,7 @@ class Pieces::Prepared {
       const Write write = std::exchange(writes_[number], {});
       if (oversized_.erase(number) == 0) layer_->Withdraw(write.first_item, write.end_item);
       Count(write, -1);
+      tally_.Withdraw(write.entry_bytes);
     }
   }
 
@@ -148,6 +162,7 @@ class Pieces::Prepared {
   // They borrow from the layer.
   std::map<uint64_t, effect::Write> oversized_;
   store::Totals totals_;
+  store::EntryTally tally_;
   int64_t bytes_ = 0;
   int64_t doomed_ = 0;
 };
@@ -171,34 +186,35 @@ void Pieces::Add(const effect::Piece& piece, std::string_view payload, Step& ste
   batch.SetPiece(kCountKey, Number(piece.number + 1));
   if (prepared_ && prepared_->Reaches(piece.number, step.before())) {
     prepared_->Add(piece, step);
+    if (prepared_->weight().excess) Forget();
   } else {
     Forget();
   }
 }
 
-uint64_t Pieces::CommitBytes(const store::Snapshot& snapshot) {
-  if (prepared_) return prepared_->bytes();
-  auto& [position, bytes] = measured_;
-  if (std::exchange(position, snapshot.position()) == snapshot.position()) return bytes;
-  bytes = 0;
-  for (uint64_t left = StoredPieces(snapshot); left > 0; --left) {
-    bytes += snapshot.Piece(Number(left - 1)).value_or("").size();
-  }
-  return bytes;
-}
-
-void Pieces::Commit(const effect::Writes& commit, Step& step) {
+Weight Pieces::Prepare(const effect::Writes& commit, Step& step, const store::GivenUp& given_up) {
   const store::Snapshot& before = step.before();
   RequireFit(commit.pieces == StoredPieces(before));
-  if (!prepared_ || !prepared_->Reaches(commit.pieces, before)) {
-    unprepared.Add();
-    prepared_ = std::make_unique<Prepared>(before, commit.collection);
+  needs_step_ = !prepared_ || !given_up.empty() || !prepared_->Reaches(commit.pieces, before);
+  if (needs_step_) {
+    prepared_ = std::make_unique<Prepared>(before, commit.collection, given_up);
     for (uint64_t number = 0; number < commit.pieces; ++number) {
       const std::string payload = before.Piece(Number(number)).value_or("");
       prepared_->Add(std::get<effect::Piece>(effect::Decode(payload).body), step);
+      if (const Weight weight = prepared_->weight(); weight.excess) return weight;
     }
   }
-  std::exchange(prepared_, nullptr)->Commit(commit, step);
+  prepared_->Conclude(commit);
+  return prepared_->weight();
+}
+
+void Pieces::Abandon() {
+  if (std::exchange(needs_step_, false)) Forget();
+}
+
+void Pieces::Commit(Step& step) {
+  if (std::exchange(needs_step_, false)) unprepared.Add();
+  std::exchange(prepared_, nullptr)->Commit(step);
   step.batch().SetPiece(kCountKey, std::nullopt);
   commits.Add();
 }

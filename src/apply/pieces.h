@@ -9,6 +9,7 @@
 #include <memory>
 #include <string_view>
 
+#include "apply/step_writer.h"
 #include "effect/entry.h"
 #include "store/step.h"
 
@@ -21,10 +22,14 @@ class Pieces {
 
   // Each takes a step of its own. `payload` is the piece's encoding.
   void Add(const effect::Piece& piece, std::string_view payload, store::Step& step);
-  // All but `commit`'s own writes, which the step must add. No layer may be settling.
-  void Commit(const effect::Writes& commit, store::Step& step);
-  // About what that would add to the memtables.
-  uint64_t CommitBytes(const store::Snapshot& snapshot);
+
+  // Prepares all but `commit`'s own writes, unless that is done. No layer may be settling. If the
+  // step then does not commit, call Abandon. The bytes must not exceed what the leader found room
+  // for, or all would wait.
+  Weight Prepare(const effect::Writes& commit, store::Step& step, const store::GivenUp& given_up);
+  // Adds that to the same step, which must not have written anything.
+  void Commit(store::Step& step);
+  void Abandon();
 
   // Gives up the head start, and its memory.
   void Forget();
@@ -33,7 +38,7 @@ class Pieces {
   class Prepared;
 
   std::unique_ptr<Prepared> prepared_;
-  std::pair<Position, uint64_t> measured_;  // The stored pieces' bytes at a position.
+  bool needs_step_ = false;  // It was prepared in the step at hand, which has a part of it.
 };
 
 }  // namespace underway::apply

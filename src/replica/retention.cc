@@ -45,6 +45,7 @@ void Retention::Run() {
       const Position needed = checkpoints_.Tidy(members);
       tracker_.ReportNeedsStandstill(checkpoints_.NeedsStandstill(members, room_));
       const std::lock_guard storage(resources_.storage_mutex);
+      const uint64_t counted = tracker_.majority_room().counted();
       const raft::Status status = resources_.node.status();
       if (status.installing) {
         least_unapplied_ = UINT64_MAX;
@@ -54,7 +55,7 @@ void Retention::Run() {
       }
       tracker_.ReportLastUnboundedCopy(resources_.machine.LastUnboundedCopy());
       resources_.history.Follow(*resources_.writer.log());
-      MeasureSpace(status);
+      MeasureSpace(status, counted);
       Trim(status, needed);
       ShrinkHistory();
       Sweep(status);
@@ -128,7 +129,7 @@ Room Retention::MeasureRoom(uint64_t unapplied) const {
           std::max(within(ledger_.RoomBesideRewrite(), Claim::kLog) / 2, deletes / kTrickleShare)};
 }
 
-void Retention::MeasureSpace(const raft::Status& status) {
+void Retention::MeasureSpace(const raft::Status& status, uint64_t counted) {
   const std::shared_ptr<const log::Log> log = resources_.writer.log();
   const Position earlier = std::exchange(measured_at_, status.durable);
   inflow_.Add(earlier < status.durable ? log->BytesAfter(earlier) : 0);
@@ -155,7 +156,9 @@ void Retention::MeasureSpace(const raft::Status& status) {
   if (lacks(Claim::kWrites)) resources_.options.make_room();
   const bool is_short = lacks(Claim::kWrites);
   tracker_.ReportShortOfSpace(is_short);
-  tracker_.ReportRoom(MeasureRoom(unapplied));
+  Room room = MeasureRoom(unapplied);
+  room.applied = status.applied;
+  tracker_.ReportRoom(room, counted, status.last.position);
   tight_ = lacks(Claim::kOldLog);
   room_ = std::max(ledger_.Room(Claim::kOldLog), owed) - owed;
   owed_ = owed;
@@ -212,7 +215,7 @@ void Retention::Trim(const raft::Status& status, Position needed) {
   const uint64_t unapplied = log->BytesAfter(status.applied);
   const Position damaged = resources_.damaged_through;
   const bool due = unflushed > unapplied + std::min(keep, kReplayBytes) || !HasRoomToApply() ||
-                   machine.DurablePosition() < damaged;
+                   ledger_.need(Claim::kWrites) != 0 || machine.DurablePosition() < damaged;
   // A flush cannot be given up, and its tables can be a little larger than the memtables.
   const uint64_t memtables = ledger_.need(Claim::kFlushes);
   if (due && ledger_.Room(Claim::kFlushes) >= memtables + std::min(memtables, kFlushSlackBytes)) {

@@ -62,7 +62,7 @@ class Retention {
   uint64_t FreeOnLogDisk() const;
   uint64_t KeptBytes() const;
   Room MeasureRoom(uint64_t unapplied) const;
-  void MeasureSpace(const raft::Status& status);
+  void MeasureSpace(const raft::Status& status, uint64_t counted);
   void Trim(const raft::Status& status, Position needed);
   size_t KeepAsHistory(const log::Log& log, Position base);
   void ShrinkHistory();

@@ -28,6 +28,7 @@ struct Room {
   uint64_t writes = UINT64_MAX;  // Of inserts and updates.
   uint64_t deletes = UINT64_MAX;
   uint64_t copies = UINT64_MAX;  // Of those, for what deletes keep of their documents.
+  Position applied = 0;          // When they were measured.
 };
 
 struct MemberStatus {

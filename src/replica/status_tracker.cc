@@ -109,13 +109,10 @@ void StatusTracker::ReportAside(std::string reason) {
   aside_reason_ = std::move(reason);
 }
 
-void StatusTracker::ReportRoom(const Room& room) {
+void StatusTracker::ReportRoom(const Room& room, uint64_t counted, Position last) {
   const std::lock_guard lock(mutex_);
   room_ = room;
-  const Room majority = RoomOfMajority(status_.members, room);
-  write_room_ = majority.writes;
-  delete_room_ = majority.deletes;
-  copy_room_ = majority.copies;
+  majority_room_.Update(status_.members, room, counted, last);
 }
 
 std::string StatusTracker::AsideReason() const {
@@ -154,6 +151,7 @@ void StatusTracker::PutGossip(std::string& out) const {
   }
   const std::lock_guard lock(mutex_);
   for (const uint64_t bytes : {room_.writes, room_.deletes, room_.copies}) PutVarint(out, bytes);
+  PutVarint(out, room_.applied.number());
 }
 
 void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
@@ -173,6 +171,7 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
     member = ReadGossip(reader, wall_ms);
     round_trip_ms = ReadRoundTrip(reader, options_.self, member);
     if (!reader.done()) member.room = Room{reader.Varint(), reader.Varint(), reader.Varint()};
+    if (!reader.done()) member.room->applied = Position(reader.Varint());
   } catch (const Error&) {
     heard.too_old = true;
     return;

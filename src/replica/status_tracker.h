@@ -14,6 +14,7 @@
 #include "raft/status.h"
 #include "replica/countdown.h"
 #include "replica/majority_clock.h"
+#include "replica/majority_room.h"
 #include "replica/options.h"
 #include "replica/peer/transport.h"
 #include "replica/status.h"
@@ -30,8 +31,8 @@ class StatusTracker {
   void ReportUnhealthy(bool unhealthy) { unhealthy_ = unhealthy; }
   void ReportSwamped(bool swamped) { swamped_ = swamped; }
   void ReportShortOfSpace(bool is_short) { short_of_space_ = is_short; }
-  // It also renews room_of_majority.
-  void ReportRoom(const Room& room);
+  // It also updates majority_room, to which it passes the other arguments.
+  void ReportRoom(const Room& room, uint64_t counted, Position last);
   void ReportLastUnboundedCopy(uint64_t collection) { last_unbounded_copy_ = collection; }
   void ReportNeedsStandstill(bool needs) { needs_standstill_ = needs; }
   void ReportAside(std::string reason);
@@ -40,7 +41,8 @@ class StatusTracker {
   void NoteStoreHistory(const History& history) { store_history_ = history; }
   // See SetIsFull. Any thread.
   bool set_is_full() const { return set_is_full_; }
-  Room room_of_majority() const { return {write_room_, delete_room_, copy_room_}; }
+  Room room_of_majority() const { return majority_room_.reported(); }
+  MajorityRoom& majority_room() { return majority_room_; }
   const MajorityClock& clock() const { return clock_; }
 
   void NoteFailedCopies(uint64_t count, std::string last) {
@@ -99,8 +101,7 @@ class StatusTracker {
   std::atomic<bool> short_of_space_ = false;
   std::atomic<bool> needs_standstill_ = false;
   std::atomic<bool> set_is_full_ = false;
-  std::atomic<uint64_t> write_room_ = UINT64_MAX, delete_room_ = UINT64_MAX,
-                        copy_room_ = UINT64_MAX;
+  MajorityRoom majority_room_;
   std::atomic<uint64_t> last_unbounded_copy_ = UINT64_MAX;
 
   mutable std::mutex mutex_;

@@ -7,6 +7,7 @@
 
 #include "store/database.h"
 #include "store/deferred.h"
+#include "store/entry_tally.h"
 #include "store/layer.h"
 #include "store/records.h"
 #include "store/rocks.h"
@@ -48,12 +49,42 @@ void MakeRoom(rocksdb::WriteBatch& batch, size_t bytes) {
 
 }  // namespace
 
+class Batch::Copier : public rocksdb::WriteBatch::Handler {
+ public:
+  explicit Copier(Batch& batch) : batch_(batch) {}
+
+  rocksdb::Status PutCF(uint32_t family, const rocksdb::Slice& key,
+                        const rocksdb::Slice& value) override {
+    return batch_.writes_->Put(Handle(family), key, value);
+  }
+  rocksdb::Status DeleteCF(uint32_t family, const rocksdb::Slice& key) override {
+    return batch_.writes_->Delete(Handle(family), key);
+  }
+
+ private:
+  rocksdb::ColumnFamilyHandle* Handle(uint32_t family) const {
+    return batch_.database_.handle(static_cast<Family>(family));
+  }
+
+  Batch& batch_;
+};
+
 Batch::Batch(const Snapshot& before)
     : database_(*before.database_), writes_(std::make_unique<rocksdb::WriteBatch>()) {}
 
 Batch::~Batch() = default;
 
 size_t Batch::bytes() const { return writes_->GetDataSize(); }
+
+void Batch::Clear() { writes_->Clear(); }
+
+void Batch::Absorb(Batch& other) {
+  std::swap(writes_, other.writes_);
+  Copier copier(*this);
+  Require(other.writes_->Iterate(&copier), "prepare a write");
+  multikey_.insert(multikey_.end(), other.multikey_.begin(), other.multikey_.end());
+  leftovers_changed_ |= other.leftovers_changed_;
+}
 
 void Batch::Change(const DocumentChange& change) {
   if (!Defer(change)) ChangeStored(change);
@@ -124,20 +155,35 @@ void Batch::DiffAll(const DocumentChange& change, bool may_leave_over) {
       });
   const bool moved = old_.document && new_.document && old_.key.bytes() != new_.key.bytes();
   for (const BoundTarget& bound : targets) {
-    if (bound.target.kind == TargetKind::kDocuments) removed_bytes_ = 0;
+    if (bound.target.kind == TargetKind::kDocuments) {
+      removed_bytes_ = old_.entry_bytes = new_.entry_bytes = 0;
+    }
     if (!bound.live && bound.target.kind == TargetKind::kDocuments) {
       // All targets of a copy skip alike, and only in format 1, where an id is a key.
       if (Skips(bound.target, change.id_key)) break;
       assign_key(old_, *collection.layout().next);
       assign_key(new_, *collection.layout().next);
     }
+    const IndexOfCollection index(collection.definition().id, bound.target.index);
+    const bool counts = tally_ != nullptr && bound.target.kind == TargetKind::kIndex;
+    if (counts && tally_->IsGivenUp(index)) continue;
     if (removed_bytes_ > kMaxEntryBytes && IsReady(collection, bound)) {
       // A delete that is past its limit does not even list the entries.
       left_over_.push_back({bound.target.prefix, std::string(old_.key.bytes())});
     } else {
-      Diff(bound, moved);
+      routed_bytes_ = 0;
+      if (!Diff(collection, bound, moved)) tally_->Omit(index);
+      if (counts && bound.live && routed_bytes_ != 0) tally_->Add(index, routed_bytes_);
     }
   }
+}
+
+// LeavesOver bounds a delete.
+bool Batch::HasTooManyEntries(const BoundTarget& bound) {
+  if (tally_ == nullptr || !new_.document || bound.target.kind != TargetKind::kIndex) return false;
+  old_.entry_bytes += old_.entries.bytes();
+  new_.entry_bytes += new_.entries.bytes() + new_.entries.value_bytes();
+  return std::max(old_.entry_bytes, new_.entry_bytes) > tally_->most_document_bytes();
 }
 
 bool Batch::LeavesOver(const BoundTarget& bound) {
@@ -173,19 +219,31 @@ void Batch::ReadOld(const DocumentChange& change) {
   old_.document = stored_.document();
 }
 
-void Batch::Diff(const BoundTarget& bound, bool moved) {
+// False if the entries are past the limits of `tally_`, and so were omitted.
+bool Batch::Diff(const CollectionView& collection, const BoundTarget& bound, bool moved) {
   const index::KeyGenerator* generator = bound.function->generator();
   if (generator != nullptr && old_.document && new_.document && !moved &&
       old_.key.bytes() == new_.key.bytes() &&
       generator->KeepsKeys(*old_.document, *new_.document)) {
-    return;
+    return true;
+  }
+  const auto costly = [&](const Version& version) {
+    return version.document && bound.function->IsTooCostly(*version.document);
+  };
+  if (costly(old_) || costly(new_)) {
+    if (!new_.document && may_leave_over_ && IsReady(collection, bound)) {
+      left_over_.push_back({bound.target.prefix, std::string(old_.key.bytes())});
+      return true;
+    }
+    if (tally_ != nullptr) return false;
   }
   for (Version* version : {&old_, &new_}) {
     version->entries.Clear();
     if (!version->document || (bound.live && Skips(bound.target, version->key.bytes()))) continue;
     bound.function->Generate(*version->document, version->key, version->entries);
   }
-  if (LeavesOver(bound)) return;
+  if (LeavesOver(bound)) return true;
+  if (HasTooManyEntries(bound)) return false;
   const Target& target = bound.target;
   // A document that moves may slip behind a scan unseen, so even its unchanged entries are
   // buffered.
@@ -209,18 +267,20 @@ void Batch::Diff(const BoundTarget& bound, bool moved) {
     Route(bound, old_.entries[next_old].key, std::nullopt);
 
   const std::pair added(target.prefix, new_.entries.multikey() & ~bound.multikey);
-  if (added.second == 0 || std::ranges::find(multikey_, added) != multikey_.end()) return;
+  if (added.second == 0 || std::ranges::find(multikey_, added) != multikey_.end()) return true;
   multikey_.push_back(added);
   Layer* const layer = std::exchange(layer_, nullptr);
   for (uint32_t bits = added.second; bits != 0; bits &= bits - 1) {
     Route(bound, MultikeyKey(std::countr_zero(bits)), "");
   }
   layer_ = layer;
+  return true;
 }
 
 void Batch::Route(const BoundTarget& bound, std::string_view key,
                   std::optional<std::string_view> value) {
   const Target& target = bound.target;
+  routed_bytes_ += key.size() + value.value_or("").size() + kEntryOverheadBytes;
   if (target.slice && key < target.slice->begin) return Set(target.prefix, key, value);
   const bool ahead = target.slice && target.slice->end && key >= *target.slice->end;
   if (target.mode == Mode::kBuffer || ahead) {

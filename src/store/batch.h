@@ -20,6 +20,7 @@ class WriteBatch;
 
 namespace underway::store {
 
+class EntryTally;
 class Layer;
 
 struct DocumentChange {
@@ -54,7 +55,14 @@ class Batch {
 
   // Of what it has not yet written.
   size_t bytes() const;
+  // Forgets that, for a batch that only measures.
+  void Clear();
+  // Takes over what `other` has not yet written. Only for keys that this has not changed.
+  void Absorb(Batch& other);
 
+  // Counts the index entries of further changes in `tally`, or no longer if it is null. Those past
+  // its limits are omitted, so nothing may be written while it has an excess.
+  void Count(EntryTally* tally) { tally_ = tally; }
   // Sends further changes to `layer` instead, or no longer if it is null. Multikey entries stay
   // here: they may come early, and must outlast the withdrawal of the change that made them.
   void Divert(Layer* layer) { layer_ = layer; }
@@ -65,10 +73,12 @@ class Batch {
   friend class Step;
   friend const Leftovers& LeftoversOf(const Snapshot& snapshot);
   friend uint64_t LeftoversChanges(const Snapshot& snapshot);
+  class Copier;
   struct Version {
     std::optional<bson::View> document;
     DocumentKey key;
     Entries entries;
+    size_t entry_bytes = 0;  // So far, in the copy at hand.
   };
 
   static const Schema& SchemaOf(const Snapshot& snapshot) { return *snapshot.schema_; }
@@ -76,8 +86,9 @@ class Batch {
   bool Defer(const DocumentChange& change);
   void DiffAll(const DocumentChange& change, bool may_leave_over);
   void ReadOld(const DocumentChange& change);
-  void Diff(const BoundTarget& bound, bool moved);
+  bool Diff(const CollectionView& collection, const BoundTarget& bound, bool moved);
   bool LeavesOver(const BoundTarget& bound);
+  bool HasTooManyEntries(const BoundTarget& bound);
   // No document deletes.
   void SetLeftover(const Leftover& leftover, std::optional<bson::View> document);
   // No value deletes.
@@ -90,6 +101,8 @@ class Batch {
   std::unique_ptr<rocksdb::WriteBatch> writes_;
   std::vector<std::pair<Prefix, uint32_t>> multikey_;  // Bits that their targets did not have.
   Layer* layer_ = nullptr;
+  EntryTally* tally_ = nullptr;
+  uint64_t routed_bytes_ = 0;  // For the target at hand.
   bool leftovers_changed_ = false;
   // Of the change at hand, if it is a delete.
   bool may_leave_over_ = false;

@@ -16,6 +16,7 @@ namespace underway::store {
 namespace {
 
 constexpr size_t kSliceBytes = 1 << 20;
+constexpr size_t kScannedBytes = 256 << 10;
 
 // Leaves the reader at the document.
 Leftover Decode(Reader& reader) {
@@ -117,6 +118,8 @@ bool LeftoverRemover::RemoveSome(Step& step) {
     Decode(reader);
     document_ = reader.rest();
     place_ = removed_ = 0;
+    scanned_.clear();
+    live_.reset();
   }
   const CollectionView* collection = step.before().FindCollection(leftover_->collection);
   if (collection == nullptr || place_ == leftover_->places.size()) {
@@ -126,23 +129,61 @@ bool LeftoverRemover::RemoveSome(Step& step) {
   }
   const Leftover::Place& place = leftover_->places[place_];
   const BoundTarget* index = collection->FindTarget(place.index);
-  if (index != nullptr && removed_ == 0) {
-    DocumentKey key;
-    key.Assign(place.doc_key, 0);
-    index->function->Generate(bson::View(document_), key, entries_);
-  }
-  if (removed_ == 0 || !live_->HoldIn(step.before(), *leftover_)) {
-    live_ = std::make_unique<LiveEntries>(step.before(), *leftover_, place.index);
-  }
-  for (size_t bytes = 0; index != nullptr && removed_ < entries_.size(); ++removed_) {
-    if (bytes >= kSliceBytes) return true;
-    const std::string_view key = entries_[removed_].key;
-    if (!live_->Contains(key)) step.batch().Route(*index, key, std::nullopt);
-    bytes += key.size() + kEntryOverheadBytes;
+  if (index != nullptr) {
+    if (!live_ || !live_->HoldIn(step.before(), *leftover_)) {
+      live_ = std::make_unique<LiveEntries>(step.before(), *leftover_, place.index);
+    }
+    const bool scans =
+        !scanned_.empty() || (removed_ == 0 && index->function->IsTooCostly(bson::View(document_)));
+    if (scans ? RemoveByScan(step, *index) : RemoveByKeys(step, *index)) return true;
   }
   ++place_;
   removed_ = 0;
+  scanned_.clear();
+  live_.reset();
   return true;
+}
+
+bool LeftoverRemover::RemoveByKeys(Step& step, const BoundTarget& index) {
+  if (removed_ == 0) {
+    DocumentKey key;
+    key.Assign(leftover_->places[place_].doc_key, 0);
+    index.function->Generate(bson::View(document_), key, entries_);
+  }
+  for (size_t bytes = 0; removed_ < entries_.size(); ++removed_) {
+    if (bytes >= kSliceBytes) return true;
+    const std::string_view key = entries_[removed_].key;
+    if (!live_->Contains(key)) step.batch().Route(index, key, std::nullopt);
+    bytes += key.size() + kEntryOverheadBytes;
+  }
+  return false;
+}
+
+// A cursor would hide just these entries. No layer that is settling can hold one.
+bool LeftoverRemover::RemoveByScan(Step& step, const BoundTarget& index) {
+  const std::string& doc_key = leftover_->places[place_].doc_key;
+  const std::string base = PrefixBytes(index.target.prefix);
+  const std::string end = base + static_cast<char>(static_cast<char>(Section::kData) + 1);
+  if (scanned_.empty()) scanned_ = base + static_cast<char>(Section::kData);
+  const rocksdb::Slice upper(end);
+  rocksdb::ReadOptions options = BaseReadOptions();
+  options.iterate_upper_bound = &upper;
+  options.fill_cache = false;
+  const Database& database = step.batch().database_;
+  const std::unique_ptr<rocksdb::Iterator> entry(
+      database.db().NewIterator(options, database.handle(Family::kIndexes)));
+  size_t bytes = 0;
+  for (entry->Seek(scanned_); entry->Valid() && bytes < kScannedBytes; entry->Next()) {
+    const std::string_view key = entry->key().ToStringView().substr(base.size());
+    if (key.ends_with(doc_key) &&
+        Reader(entry->value().ToStringView()).Varint() == doc_key.size() && !live_->Contains(key)) {
+      step.batch().Route(index, key, std::nullopt);
+    }
+    bytes += key.size() + kEntryOverheadBytes;
+  }
+  database.RequireRead(entry->status(), Family::kIndexes);
+  if (entry->Valid()) scanned_ = entry->key().ToString();
+  return entry->Valid();
 }
 
 }  // namespace underway::store

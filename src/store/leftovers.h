@@ -1,5 +1,6 @@
 // The index entries of a deleted document that were too many to remove in the step that deleted it.
-// A document can have gigabytes of them if it is older than its indexes or than kMaxEntryBytes.
+// A document can have gigabytes of them if it is older than its indexes or than kMaxEntryBytes. So
+// too the entries whose keys are too costly to make again, which a scan of the index finds.
 //
 // Invariant: that step records the document, and cursors hide its entries for as long as the record
 // lasts. Those that a later document with the same `_id` has too are neither hidden nor removed.
@@ -16,6 +17,7 @@
 
 namespace underway::store {
 
+struct BoundTarget;
 class CollectionView;
 class Database;
 class Snapshot;
@@ -69,12 +71,17 @@ class LeftoverRemover {
   bool RemoveSome(Step& step);
 
  private:
+  // Each returns whether the place has more.
+  bool RemoveByKeys(Step& step, const BoundTarget& index);
+  bool RemoveByScan(Step& step, const BoundTarget& index);
+
   std::shared_ptr<const Leftover> leftover_;
   std::string document_;
   size_t place_ = 0;
   Entries entries_;
-  size_t removed_ = 0;  // Of `entries_`, which are those of `place_` unless this is 0.
-  std::unique_ptr<LiveEntries> live_;  // Likewise.
+  size_t removed_ = 0;   // Of `entries_`, which are those of `place_` unless this is 0.
+  std::string scanned_;  // The key at which a scan of `place_` goes on, if it has begun.
+  std::unique_ptr<LiveEntries> live_;  // Of `place_`, if any.
 };
 
 }  // namespace underway::store

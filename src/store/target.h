@@ -73,6 +73,7 @@ class Entries {
   size_t size() const { return size_; }
   // Of all their keys, with kEntryOverheadBytes for each.
   size_t bytes() const;
+  size_t value_bytes() const { return size_ * value_.size(); }
   // Bit i asks for the entry MultikeyKey(i). Once for each run or side buffer is enough.
   uint32_t multikey() const { return multikey_; }
 
@@ -141,6 +142,10 @@ class TargetFunction {
   // See index::KeyGenerator.
   size_t CollationWork(bson::View document) const {
     return generator_ ? generator_->CollationWork(document) : 0;
+  }
+  // Whether a leader would refuse the document for that. Its keys may take days to make.
+  bool IsTooCostly(bson::View document) const {
+    return CollationWork(document) > index::kMaxCollationWork;
   }
   // Null unless it is an index.
   const index::KeyGenerator* generator() const { return generator_.get(); }

@@ -28,7 +28,9 @@ bool Warmer::CopyHot(bool read_blocks) {
     auto cursor = cursors_.begin();
     for (const BoundTarget& bound : collection_.targets()) {
       if (bound.live) continue;
-      bound.function->Generate(document, key_, entries_);
+      entries_.Clear();
+      if (!bound.function->IsTooCostly(document))
+        bound.function->Generate(document, key_, entries_);
       if (entries_.size() > 0) cursor->Seek(entries_[0].key);
       ++cursor;
     }

@@ -14,6 +14,8 @@ namespace underway::write {
 namespace {
 
 constexpr size_t kMaxKeyFieldsBytes = 1024;
+// Of finding entries without their keys. It bounds how many scans one statement leaves behind.
+constexpr size_t kIndexScanCost = 256 << 10;
 constexpr size_t kMostListedNames = 16;  // More are searched in their set.
 
 std::optional<size_t> Find(const index::Keys& keys, std::string_view key) {
@@ -44,13 +46,17 @@ size_t Cost(const index::Keys& keys, size_t doc_key_bytes, size_t collation_work
 }
 
 // Makes the keys of a stored document, unless that alone is too costly, and returns their Cost.
-size_t CostOfStored(const Rule& rule, bson::View stored, size_t doc_key_bytes, index::Keys& keys) {
+size_t CostOfStored(const Rule& rule, bson::View stored, bool deletes, size_t doc_key_bytes,
+                    index::Keys& keys) {
   const size_t work = rule.generator.CollationWork(stored);
-  if (work > index::kMaxCollationWork) {
-    if (rule.index->state == catalog::IndexState::kCommitted) return store::kMaxEntryBytes + 1;
-    throw Wait{0, "the document is too costly for an index build, which is about to fail"};
-  }
   Operation* const op = Operation::Current();
+  if (work > index::kMaxCollationWork) {
+    if (rule.index->state != catalog::IndexState::kCommitted) {
+      throw Wait{0, "the document is too costly for an index build, which is about to fail"};
+    }
+    if (op != nullptr) op->RequirePool();  // A transaction still makes the keys.
+    return deletes ? stored.bytes().size() + kIndexScanCost : store::kMaxEntryBytes + 1;
+  }
   if (op != nullptr) op->Tick(static_cast<int64_t>(work / collation::kWorkPerTick));
   const collation::Unlimited never_refused;
   rule.generator.Generate(stored, keys, {.op = op});
@@ -161,7 +167,7 @@ Rules::Checked Rules::Check(std::optional<bson::View> old,
         FailTooCostly(new_bytes < old_bytes);
       }
     }
-    if (old) old_bytes += CostOfStored(rule, *old, place.old_bytes, old_keys);
+    if (old) old_bytes += CostOfStored(rule, *old, !document, place.old_bytes, old_keys);
     if (!document) continue;
     if (old_bytes > store::kMaxEntryBytes) FailTooCostly(/*stored=*/true);
     const size_t work = rule.generator.CollationWork(*document);

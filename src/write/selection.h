@@ -27,6 +27,7 @@
 #include "base/memory_hold.h"
 #include "query/find.h"
 #include "query/text_match.h"
+#include "store/entry_tally.h"
 #include "write/action.h"
 #include "write/feed.h"
 #include "write/permit.h"
@@ -35,7 +36,7 @@
 namespace underway::write {
 
 // The index entries that one atomic change may touch, which every member holds in memory.
-inline constexpr size_t kMaxAtomicEntryBytes = size_t{256} << 20;
+inline constexpr size_t kMaxAtomicEntryBytes = store::kMaxChangeEntryBytes;
 // Any number of statements may hold this much. Those with more take turns.
 inline constexpr size_t kMaxSmallSelectionBytes = size_t{16} << 20;
 

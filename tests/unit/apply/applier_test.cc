@@ -172,7 +172,11 @@ TEST_P(ApplierTest, ABatchThatFailsHalfwayIsNeverSeenOrFlushed) {
   EXPECT_THROW(db_.Apply(batch), Error);
   EXPECT_EQ(db_.Current()->position(), before);
   EXPECT_THAT(db_.Documents(kNs), IsEmpty());
-  EXPECT_THROW(db_.store().Barrier(), Error);
+  db_.store().Barrier();
+  EXPECT_EQ(db_.store().DurablePosition(), before);
+  db_.Apply({""});  // A new snapshot would show whatever the memtables hold.
+  EXPECT_THAT(db_.Documents(kNs), IsEmpty());
+  EXPECT_THAT(db_.Errors(kNs), IsEmpty());
 }
 
 // A member sets its store aside on damage, and every member would meet this entry.
@@ -183,7 +187,7 @@ TEST_P(ApplierTest, AnEntryThatDoesNotFitIsNotReportedAsDamage) {
   test::AppliedStore db({.directory = directory.path() / "store", .on_fault = on_fault}, 3);
   db.Change(catalog::CreateCollection{kNs, GetParam()});
   db.CommitIndex(kNs, test::Spec("x", R"({"x": 1})"));
-  // Enough for several shares, so that some are written before the last one fails.
+  // Enough for several shares.
   std::vector<bson::Document> documents(1000);
   effect::Writes writes{db.Current()->Find(kNs)->definition().id};
   for (int id = 0; bson::Document & document : documents) {
@@ -192,7 +196,14 @@ TEST_P(ApplierTest, AnEntryThatDoesNotFitIsNotReportedAsDamage) {
   }
   writes.writes.back().kind = effect::Kind::kDelete;
   EXPECT_THROW(db.Apply({effect::Encode({.body = writes})}), Error);
+  EXPECT_THAT(faults, IsEmpty());
+  const auto fails_halfway = [](store::Step& step) {
+    step.WriteAhead(step.batch());
+    Fail(Code::kDataCorruptionDetected, "it does not fit");
+  };
+  EXPECT_THROW(db.store().Run(fails_halfway), Error);
   EXPECT_THAT(faults, testing::ElementsAre(Code::kInternalError));
+  EXPECT_THROW(db.store().Barrier(), Error);
 }
 
 }  // namespace

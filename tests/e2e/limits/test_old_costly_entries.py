@@ -1,0 +1,81 @@
+"""What earlier releases logged or stored, though it is past today's limits."""
+
+import contextlib
+import tarfile
+from pathlib import Path
+
+import pymongo
+import pytest
+from harness import BINARY, wait_until
+from limits.test_costly_entries import MARKS, peak_mib, processor_seconds
+from old_directories import FLAGS
+from pymongo.errors import PyMongoError
+
+# Release 0.3.1, killed just after it inserted {t: 60,000 bytes, a: 1,000 numbers} into shop.c,
+# which has four indexes that begin with {t: 1, a: 1}.
+OVERSIZED_INSERT = Path(__file__).with_name("oversized-insert-0.3.1.tar.xz")
+ENGLISH = {"locale": "en"}
+
+
+def start_old(make_set, release, size=1):
+    members = make_set(size, start=False)
+    for member in members.members:
+        member.binary = release
+    return members.start()
+
+
+def upgrade(members, stop):
+    for member in members.members:
+        stop(member)
+        member.binary = BINARY
+    members.renew_client()
+    return members.start()
+
+
+@pytest.mark.skipif("san/" in BINARY, reason="a sanitizer has its own allocator")
+def test_an_old_logs_oversized_insert_is_applied_in_bounded_memory(make_set):
+    members = make_set(1, FLAGS, start=False)
+    with tarfile.open(OVERSIZED_INSERT) as archive:
+        archive.extractall(members.root, filter="data")
+    member = members.start().members[0]
+    shop = member.client.shop
+    wait_until(lambda: shop.c.count_documents({}) == 2, "the log to be replayed")
+    # Its entries take 240 MB. Those of a document that is accepted today take 64 MiB at most.
+    assert peak_mib(member) < 400
+    wait_until(lambda: len(shop.c.index_information()) == 5, "the indexes to be built again")
+    assert shop.command("validate", "c")["valid"]
+
+
+def test_a_stored_run_of_marks_is_cheap_to_delete(make_set, release_0_6_0):
+    members = start_old(make_set, release_0_6_0)
+    [member] = members.members
+
+    def cost(write, argument):
+        before = processor_seconds(member)
+        write(argument)
+        members.wait_until_caught_up()
+        return processor_seconds(member) - before
+
+    member.client.shop.c.create_index("name", collation=ENGLISH)
+    member.client.shop.c.insert_one({"_id": 0, "name": "Ann"})
+    insert = cost(member.client.shop.c.insert_one, {"_id": 1, "name": MARKS[:7000]})
+    shop = upgrade(members, lambda member: member.stop()).client.shop
+    delete = cost(shop.c.delete_one, {"_id": 1})
+    assert delete < insert / 20
+    shop.c.insert_one({"_id": 1, "name": "Bob"})
+    assert shop.c.distinct("_id", {"name": {"$gt": ""}}, collation=ENGLISH, hint="name_1") == [0, 1]
+    assert shop.command("validate", "c")["valid"]
+
+
+def test_a_set_whose_log_has_a_run_of_marks_starts_and_can_delete_it(make_set, release_0_6_0):
+    members = start_old(make_set, release_0_6_0)
+    [member] = members.members
+    shop = members.client.shop
+    shop.c.insert_many([{"_id": 0, "name": "Ann"}, {"_id": 1, "name": MARKS}])
+    with contextlib.suppress(PyMongoError), pymongo.timeout(1):
+        shop.c.create_index("name", collation=ENGLISH)
+    shop = upgrade(members, lambda member: member.kill()).client.shop
+    shop.other.insert_one({})
+    assert shop.c.find_one_and_delete({"_id": 1})["name"] == MARKS
+    shop.c.create_index("name", collation=ENGLISH)
+    assert shop.command("validate", "c")["valid"]
