@@ -58,6 +58,7 @@ The lists below say what each design note decided.
 - [Sums that do not depend on the scan](design/exact-sums.md): Sums are exact and rounded once, so the order of documents cannot change them.
 - [Comparing answers with MongoDB's](design/differential-testing.md): Each documented difference has a rule, and any other difference fails the run.
 - [Bounding the work of collation without changing a key](design/pricing-collation.md): Strings are priced in linear time, and only those who may still say no refuse, so no key changes.
+- [A `$merge` as a job](design/merge-jobs.md): A `$merge` with `runAsJob` is a job that survives failovers, and two runs never mix.
 
 ## Index builds
 
@@ -69,6 +70,7 @@ The lists below say what each design note decided.
 - [Telling histories apart](design/history-id.md): Each term has a random id, which the store saves with its position, and a pure function decides a start.
 - [Replacing an index](design/index-replacement.md): The catalog keeps the old index as retired until every voter has its successor.
 - [A rate limit pays for the work that a phase found](design/limits-and-traffic.md): Writes that arrive during a phase do not count against its limit.
+- [A leader borrows a unique index that it lacks](design/borrowed-indexes.md): A leader that is still building a unique index asks a member that has it.
 
 ## Migrations
 
