@@ -19,6 +19,9 @@
 namespace underway {
 namespace {
 
+// While this thread logs a line of which a client with no right can cause any number.
+thread_local bool by_stranger = false;
+
 // Only its own thread writes, since a pipe or a disk can block for good. A caller waits for its
 // line, so that an exit loses none, unless the oldest unwritten line is already late.
 class ErrorStream : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
@@ -34,10 +37,12 @@ class ErrorStream : public spdlog::sinks::base_sink<spdlog::details::null_mutex>
  private:
   static constexpr size_t kMaxPendingBytes = 4 << 20;
   static constexpr std::chrono::milliseconds kPatience{250};
+  static constexpr std::chrono::milliseconds kRetryPause{50};
 
   void sink_it_(const spdlog::details::log_msg& message) override {
     std::unique_lock lock(lines_mutex_);
-    if (pending_.size() > kMaxPendingBytes) return void(++dropped_);
+    if (pending_.size() > (by_stranger ? kMaxPendingBytes / 4 : kMaxPendingBytes))
+      return void(++dropped_);
     Append(message);
     if (written_ == queued_) late_at_ = Clock::now() + kPatience;
     const uint64_t mine = ++queued_;
@@ -66,7 +71,8 @@ class ErrorStream : public spdlog::sinks::base_sink<spdlog::details::null_mutex>
       lock.unlock();
       for (std::string_view rest = lines; !rest.empty();) {
         const ssize_t count = write(STDERR_FILENO, rest.data(), rest.size());
-        rest.remove_prefix(count > 0 ? count : rest.size());
+        // A pipe may get a new reader, and a disk room.
+        count > 0 ? rest.remove_prefix(count) : std::this_thread::sleep_for(kRetryPause);
       }
       lock.lock();
       written_ = through;
@@ -120,7 +126,9 @@ void LogAudit(std::string_view event,
     if (!value.empty())
       rest += fmt::format(R"(,"{}":{})", name, Quoted(std::string(value), "(not text)"));
   }
+  by_stranger = event == "refused" || event == "denied";
   Logger().info(R"("message":"audit","audit":{{"event":"{}"{}}})", event, rest);
+  by_stranger = false;
 }
 
 }  // namespace underway

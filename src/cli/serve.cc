@@ -52,20 +52,14 @@ void CheckExposure(const ServeOptions& options, const std::string& address) {
          "anyone read and change all data",
          address);
   }
+  if (!options.member.tls.enabled() && !options.insecure) {
+    Fail(Code::kInvalidOptions,
+         "{} is reachable from other machines: give --tls-certificate-key-file, or --insecure to "
+         "let passwords and data travel unencrypted",
+         address);
+  }
   if (!options.service.require_login) LogWarning("anyone who reaches {} has every right", address);
   if (!options.member.tls.enabled()) LogWarning("traffic on {} is not encrypted", address);
-}
-
-// Unlike a driver's login, Basic authentication sends the password itself.
-void CheckHttpExposure(const ServeOptions& options) {
-  if (options.service.require_login && !options.member.tls.enabled() && !options.insecure &&
-      !tls::IsLoopback(options.http)) {
-    Fail(Code::kInvalidOptions,
-         "--http {} is reachable from other machines, and /metrics takes a password: give "
-         "--tls-certificate-key-file, or --insecure to let passwords travel unencrypted",
-         options.http);
-  }
-  CheckExposure(options, options.http);
 }
 
 // This member's entry in --members.
@@ -108,7 +102,7 @@ void Serve(ServeOptions options) {
   LoadSanitizerSymbols();
   umask(S_IRWXG | S_IRWXO);
   CheckExposure(options, options.server.address);
-  if (!options.http.empty()) CheckHttpExposure(options);
+  if (!options.http.empty()) CheckExposure(options, options.http);
   Complete(options);
   query::SetSlowThreshold(std::chrono::milliseconds(options.slow_ms));
 
@@ -230,7 +224,7 @@ void AddSecurityFlags(CLI::App& serve, ServeOptions& options) {
       ->group(group);
   serve
       .add_flag("--insecure", options.insecure,
-                "Listen beyond loopback without authentication, or take passwords over plain HTTP")
+                "Listen beyond loopback without authentication, or without TLS")
       ->group(group);
 }
 

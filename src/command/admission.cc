@@ -11,6 +11,7 @@
 #include "command/service.h"
 #include "command/transactions.h"
 #include "command/trusted_collections.h"
+#include "command/users.h"
 #include "member/member.h"
 #include "write/shared_numbers.h"
 #include "write/transactions.h"
@@ -222,7 +223,35 @@ void AdmitChange(Call& call) {
   call.member().replica().LeaderRead(call.AwaitSuccess(AdmitWrite));
 }
 
+// A change is judged when it is logged, and a backup without a leader takes the key. The status
+// must answer through any outage.
+bool NeedsCurrentUsers(const Call& call) {
+  const Command& command = *call.request().command;
+  if ((command.traits & kWhileRecovering) != 0 || call.user() == nullptr) return false;
+  if (command.kind == Kind::kLocal) return (command.traits & kOnOperations) != 0;
+  return (command.kind == Kind::kRead || command.kind == Kind::kInspect) &&
+         auth::User::Id(call.user()->database, call.user()->name) != member::Users::kKeyHolder;
+}
+
+void AdmitByKind(Call& call);
+
+void AdmitOnceConfirmed(Call& call) {
+  if (!call.member().replica().CanRead()) {
+    Fail(Code::kNotPrimaryOrSecondary, "this member is recovering, or is not in the set");
+  }
+  call.member().replica().LeaderRead(
+      call.Await<std::optional<Error>>([](Call& call, const std::optional<Error>& error) {
+        if (error) throw StaleUsersError();
+        call.service().users().NoteConfirmed(call.started());
+        AdmitByKind(call);
+      }));
+}
+
 void AdmitByKind(Call& call) {
+  if (call.service().options().require_login && call.service().users().IsStale(call.started()) &&
+      NeedsCurrentUsers(call)) {
+    return AdmitOnceConfirmed(call);
+  }
   switch (call.request().command->kind) {
     case Kind::kLocal:
       return call.Execute();

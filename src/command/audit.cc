@@ -1,6 +1,7 @@
 #include "command/audit.h"
 
 #include "base/audit_log.h"
+#include "bson/fields.h"
 #include "command/client.h"
 #include "command/table.h"
 
@@ -67,6 +68,25 @@ std::string DestinationIn(bson::View body) {
   return database + (database.empty() ? "" : ".") + NameIn(to.AsView()["coll"]);
 }
 
+// Of the job or the operation.
+std::string NumberIn(bson::View body) {
+  const std::optional<int64_t> number =
+      bson::ExactInteger(body.front().name == "killOp" ? body["op"] : body["controlJob"]);
+  return number ? std::to_string(*number) : "";
+}
+
+// The hosts of a new configuration, between commas.
+std::string MembersIn(bson::View body) {
+  const bson::Value config = body["replSetReconfig"];
+  if (!config.is(bson::Type::kDocument) || !config.AsView()["members"].is(bson::Type::kArray))
+    return "";
+  bson::Builder hosts;
+  for (const bson::Element& each : config.AsView()["members"].AsView()) {
+    if (each.value.is(bson::Type::kDocument)) hosts.Push(NameIn(each.value.AsView()["host"]));
+  }
+  return NamesIn(hosts.Finish().view().AsArray());
+}
+
 std::string IdOf(const auth::User* user) {
   return user != nullptr ? auth::User::Id(user->database, user->name) : "";
 }
@@ -82,6 +102,9 @@ void LogCommand(const Call& call, std::string_view event, const std::optional<Er
                    {"to", DestinationIn(body)},
                    {"action", NameIn(body["action"])},
                    {"indexes", NamesIn(body["indexes"]) + NamesIn(body["index"])},
+                   {"id", NumberIn(body)},
+                   {"members", MembersIn(body)},
+                   {"force", IsTruthy(body["force"]) ? "true" : ""},
                    {"error", error ? CodeName(error->code()) : ""}});
 }
 
@@ -101,6 +124,12 @@ void AuditRoles(const Call& call, const auth::User& user) {
                      {"address", call.client().connection().peer().address},
                      {"target", IdOf(&user)},
                      {"roles", roles}});
+}
+
+void AuditDrop(const Call& call, const auth::User& user) {
+  LogAudit("drop", {{"user", IdOf(call.user())},
+                    {"address", call.client().connection().peer().address},
+                    {"target", IdOf(&user)}});
 }
 
 void AuditRequest(const Call& call) {

@@ -414,7 +414,8 @@ void Call::Abandon(uint64_t wait) {
 bool Call::TakesEffect() const {
   if (request_.in_transaction) return request_.ends_transaction;
   const Command* command = request_.command;
-  return command != nullptr && (command->kind == Kind::kWrite || command->kind == Kind::kChange);
+  return command != nullptr && (command->kind == Kind::kWrite || command->kind == Kind::kChange ||
+                                (command->traits & kChangesSet) != 0);
 }
 
 void Call::StartReply(std::string buffer) {

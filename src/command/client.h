@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "auth/login_throttle.h"
 #include "auth/scram.h"
 #include "auth/user.h"
 #include "command/call.h"
@@ -26,6 +27,7 @@ class Client : public wire::Handler {
   struct Login {
     auth::ScramServer scram;
     std::string database;
+    auth::LoginThrottle::Origin origin = 0;
     std::optional<auth::User> user;  // Empty if there is no such user.
     bool skip_empty_exchange = false;
     bool proven = false;

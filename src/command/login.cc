@@ -1,4 +1,6 @@
 // Logging in with SCRAM-SHA-256. A connection has one user at a time.
+#include <algorithm>
+
 #include "base/logging.h"
 #include "command/audit.h"
 #include "command/roles.h"
@@ -12,6 +14,8 @@ namespace {
 constexpr int32_t kConversationId = 1;
 // A member that cannot reach a leader still lets its operators in, by the users that it knows.
 constexpr auto kCatchUpWait = std::chrono::seconds(1);
+constexpr auto kLongestWaitForTurn = std::chrono::seconds(5);
+constexpr auto kTurnPoll = std::chrono::milliseconds(100);
 
 std::string_view PayloadOf(const Call& call) { return ToBinary(call.arguments()["payload"]); }
 
@@ -20,15 +24,23 @@ void Answer(Call& call, std::string_view payload, bool done) {
   call.reply().Add("payload", bson::Binary{payload});
 }
 
+// All members know it. Users can read the set's id, but not the key. Strangers, who could try keys
+// against a salt, can read neither.
+std::string DecoySecret(const replica::Replica& replica) {
+  const std::string set_id = replica.status().set_id;
+  return set_id.empty() ? "" : set_id + replica.options().shared_key;
+}
+
 void Challenge(Call& call, bool confirmed) {
+  if (confirmed) call.service().users().NoteConfirmed(call.started());
   Client::Login login{.database = std::string(call.request().database), .confirmed = confirmed};
   const Arguments options("options", call.arguments().Document("options"), {"skipEmptyExchange"});
   login.skip_empty_exchange = options.Flag("skipEmptyExchange");
   const std::string challenge = login.scram.First(PayloadOf(call), [&](const std::string& name) {
     login.user = FindUser(call, login.database, name);
-    // The set's id is random, all members know it, and only those who have logged in can read it.
-    const auth::Credential decoy = auth::Credential::Decoy(call.member().replica().status().set_id,
-                                                           auth::User::Id(login.database, name));
+    const std::string id = auth::User::Id(login.database, name);
+    login.origin = auth::LoginThrottle::OriginOf(call.client().connection().peer().address, id);
+    const auto decoy = auth::Credential::Decoy(DecoySecret(call.member().replica()), id);
     return login.user ? login.user->credential : decoy;
   });
   call.client().login = std::make_unique<Client::Login>(std::move(login));
@@ -69,9 +81,13 @@ void SaslStart(Call& call) {
 }
 
 std::string CheckProof(Call& call, Client::Login& login) {
+  auth::LoginThrottle& throttle = call.service().users().throttle();
   try {
-    return login.scram.Final(PayloadOf(call));
+    std::string signature = login.scram.Final(PayloadOf(call));
+    throttle.NoteSuccess(login.origin);
+    return signature;
   } catch (const Error&) {
+    throttle.NoteFailure(login.origin, Clock::now());
     auth::LogFailedLogin(login.user ? &*login.user : nullptr,
                          call.client().connection().peer().address);
     if (!call.member().replica().CanRead()) {
@@ -81,12 +97,20 @@ std::string CheckProof(Call& call, Client::Login& login) {
   }
 }
 
-void SaslContinue(Call& call) {
+// Operators still get in, for the status and for the commands that take the key.
+void RefuseIfStale(Call& call, const auth::User& user) {
+  if (!call.service().options().require_login || !call.service().users().IsStale(Clock::now()) ||
+      std::ranges::any_of(user.roles, &auth::Role::every_database)) {
+    return;
+  }
+  auth::LogFailedLogin(&user, call.client().connection().peer().address);
+  if (call.member().replica().CanRead()) throw StaleUsersError();
+  Fail(Code::kNotPrimaryOrSecondary, "this member is recovering, so its users may be out of date");
+}
+
+void Conclude(Call& call) {
   Client& client = call.client();
   std::unique_ptr<Client::Login> login = std::move(client.login);
-  if (!login || login->database != call.request().database) {
-    Fail(Code::kProtocolError, "no SASL conversation is in progress");
-  }
   const bool proven_before = std::exchange(login->proven, true);
   const std::string signature = proven_before ? "" : CheckProof(call, *login);
   // A conversation can be kept open while the password is replaced.
@@ -94,6 +118,7 @@ void SaslContinue(Call& call) {
   if (!now || now->credential != login->user->credential) {
     Fail(Code::kAuthenticationFailed, "the user was changed during the login");
   }
+  RefuseIfStale(call, *now);
   const bool done = proven_before || login->skip_empty_exchange;
   Answer(call, signature, done);
   if (done) {
@@ -102,6 +127,29 @@ void SaslContinue(Call& call) {
   } else {
     client.login = std::move(login);
   }
+}
+
+void AwaitTurn(Call& call) {
+  const Clock::time_point now = Clock::now();
+  if (call.service().users().throttle().TakeTurn(call.client().login->origin, now)) {
+    return Conclude(call);
+  }
+  if (now < call.started() + kLongestWaitForTurn) return call.WakeAt(now + kTurnPoll, AwaitTurn);
+  call.client().login.reset();
+  Fail(Code::kExceededTimeLimit, "too many logins of this user have failed from this machine");
+}
+
+// The wait comes before the check. Otherwise a client could tell the result by the wait, and leave.
+void SaslContinue(Call& call) {
+  const Client::Login* login = call.client().login.get();
+  if (login == nullptr || login->database != call.request().database) {
+    call.client().login.reset();
+    Fail(Code::kProtocolError, "no SASL conversation is in progress");
+  }
+  const Clock::time_point now = Clock::now();
+  const bool slowed =
+      !login->proven && call.service().users().throttle().IsSlowed(login->origin, now);
+  slowed ? call.WakeAt(now + auth::LoginThrottle::kGap, AwaitTurn) : Conclude(call);
 }
 
 void Logout(Call& call) { call.client().LogOut(); }

@@ -107,8 +107,20 @@ std::vector<bson::Document> CurrentOperations(Call& call, bool all_users) {
 
 std::vector<Command> OperationCommands() {
   return {
-      {"currentOp", CurrentOp, Kind::kLocal, Need::kLogin, {}, "", kOnAdmin | kOwnFields},
-      {"killOp", KillOp, Kind::kLocal, Need::kLogin, {"op"}, "", kOnAdmin},
+      {"currentOp",
+       CurrentOp,
+       Kind::kLocal,
+       Need::kLogin,
+       {},
+       "",
+       kOnAdmin | kOwnFields | kOnOperations},
+      {"killOp",
+       KillOp,
+       Kind::kLocal,
+       Need::kLogin,
+       {"op"},
+       "",
+       kOnAdmin | kAudited | kOnOperations},
   };
 }
 

@@ -199,14 +199,14 @@ std::vector<Command> SetCommands() {
        Need::kAdmin,
        {"force", "keyProof"},
        "",
-       kOnAdmin | kAudited},
+       kOnAdmin | kAudited | kChangesSet},
       {"replSetStepDown",
        StepDown,
        Kind::kLocal,
        Need::kAdmin,
        {"target", "force", "secondaryCatchUpPeriodSecs"},
        "",
-       kOnAdmin | kAudited},
+       kOnAdmin | kAudited | kChangesSet},
   };
 }
 

@@ -28,6 +28,8 @@ inline constexpr unsigned kWhileRecovering = 16;  // A leader read, or without a
 inline constexpr unsigned kByQuery = 32;   // It may come as an OP_QUERY, while a driver connects.
 inline constexpr unsigned kAudited = 64;   // It is logged, as every Kind::kChange is.
 inline constexpr unsigned kRoutine = 128;  // It is not, though it is of that kind.
+inline constexpr unsigned kOnOperations = 256;  // It shows or ends what other clients do.
+inline constexpr unsigned kChangesSet = 512;    // It takes effect, though it is of Kind::kLocal.
 
 struct Command {
   std::string_view name;

@@ -277,8 +277,14 @@ std::vector<Command> TransactionCommands() {
   return {
       {"commitTransaction", Commit, Kind::kWrite, Need::kLogin, {"recoveryToken"}, "", kOnAdmin},
       {"abortTransaction", Abort, Kind::kWrite, Need::kLogin, {"recoveryToken"}, "", kOnAdmin},
-      {"killSessions", KillSessions, Kind::kLocal, Need::kLogin},
-      {"killAllSessions", KillAllSessions, Kind::kLocal, Need::kAdmin, {}, "", kOnAdmin},
+      {"killSessions", KillSessions, Kind::kLocal, Need::kLogin, {}, "", kAudited | kOnOperations},
+      {"killAllSessions",
+       KillAllSessions,
+       Kind::kLocal,
+       Need::kAdmin,
+       {},
+       "",
+       kOnAdmin | kAudited | kOnOperations},
   };
 }
 

@@ -16,14 +16,18 @@ void UnconfirmedLogins::Confirm() {
   replica::Replica& replica = service_.member().replica();
   std::unique_lock lock(mutex_);
   std::erase_if(waiting_, [](const auto& login) { return login.expired(); });
-  if (waiting_.empty() || !replica.CanRead()) return;
+  const bool is_wanted = !waiting_.empty() || service_.options().require_login;
+  if (!is_wanted || !replica.CanRead() || std::exchange(asking_, true)) return;
   Logins logins = std::exchange(waiting_, {});
   lock.unlock();
-  replica.LeaderRead([this, logins = std::move(logins)](const std::optional<Error>& error) {
-    if (!error) return service_.disk_pool().Post([this, logins] { Judge(logins); });
-    const std::lock_guard again(mutex_);
-    waiting_.insert(waiting_.end(), logins.begin(), logins.end());
-  });
+  replica.LeaderRead(
+      [this, began = Clock::now(), logins = std::move(logins)](const std::optional<Error>& error) {
+        const std::lock_guard again(mutex_);
+        asking_ = false;
+        if (error) return void(waiting_.insert(waiting_.end(), logins.begin(), logins.end()));
+        service_.users().NoteConfirmed(began);
+        if (!logins.empty()) service_.disk_pool().Post([this, logins] { Judge(logins); });
+      });
 }
 
 void UnconfirmedLogins::Judge(const Logins& logins) try {

@@ -27,7 +27,7 @@ class UnconfirmedLogins {
   explicit UnconfirmedLogins(Service& service) : service_(service) {}
 
   std::shared_ptr<const Login> Add(const auth::User& user);
-  // Asks the leader, if any wait. Call it from time to time.
+  // Asks the leader, which also keeps the users from going stale. Call it from time to time.
   void Confirm();
 
  private:
@@ -38,6 +38,7 @@ class UnconfirmedLogins {
   Service& service_;
   std::mutex mutex_;
   Logins waiting_;
+  bool asking_ = false;
 };
 
 }  // namespace underway::command

@@ -14,6 +14,7 @@
 #include "command/writes.h"
 #include "member/member.h"
 #include "store/snapshot.h"
+#include "tls/relays.h"
 
 namespace underway::command {
 namespace {
@@ -113,6 +114,7 @@ catalog::SetUser Replacement(Call& call, const User& before, const std::optional
   catalog::SetUser change{.id = User::Id(before.database, before.name),
                           .expected = before.Encode()};
   if (after) change.record = RecordOf(call, *after);
+  if (!after) AuditDrop(call, before);
   return change;
 }
 
@@ -130,24 +132,13 @@ void CheckUserCount(size_t count) {
   if (count > kMaxUsers) Fail(Code::kIllegalOperation, "a set has at most {} users", kMaxUsers);
 }
 
-// The member's own account can read the key. A local address proves nothing, since every client of
-// a proxy on this machine has one.
-void RequireKeyHolder(Call& call) {
-  if (call.arguments().Has("keyProof")) return RequireKeyProof(call);
-  if (!call.client().connection().IsFromOwnAccount()) {
-    Fail(Code::kUnauthorized,
-         "the first user needs the members' key: use `underway user create` with --key-file");
-  }
-}
-
-void CreateUser(Call& call) {
+void AddUser(Call& call, bool first) {
   User user{.database = std::string(call.request().database),
             .name = std::string(ToString(call.request().body.front())),
             .uuid = auth::RandomUserId(),
             .roles = ParseRoles(call)};
   const size_t users = call.snapshot()->catalog().users.size();
-  const bool first = call.service().options().require_login && users == 0;
-  first ? RequireKeyHolder(call) : RequireControl(call, user);
+  if (!first) RequireControl(call, user);
   if (first && !IsRoot(user)) {
     Fail(Code::kUnauthorized, "the first user must have the role admin on the database admin");
   }
@@ -157,6 +148,36 @@ void CreateUser(Call& call) {
   const std::string id = User::Id(user.database, user.name);
   ChangeUsers(call,
               catalog::SetUser{.id = id, .record = RecordOf(call, user), .only_if_first = first});
+}
+
+[[noreturn]] void AskForKey() {
+  Fail(Code::kUnauthorized,
+       "the first user needs the members' key: use `underway user create` with --key-file");
+}
+
+// The member's own account can read the key, but a proxy under it speaks for others.
+void AddFirstUser(Call& call) {
+  if (call.arguments().Has("keyProof")) {
+    RequireKeyProof(call);
+    return AddUser(call, /*first=*/true);
+  }
+  const std::optional<ino_t> socket = call.client().connection().SocketOfOwnAccount();
+  if (!socket) AskForKey();
+  std::set<std::string> ports;
+  for (const replica::MemberStatus& member : call.member().replica().status().members) {
+    ports.insert(member.id.substr(member.id.rfind(':') + 1));
+  }
+  const auto next = call.Await<bool>([](Call& call, bool may_relay) {
+    if (may_relay) AskForKey();
+    AddUser(call, /*first=*/true);
+  });
+  call.service().parse_pool().Post([=] { next(tls::MayRelay(*socket, ports)); });
+}
+
+void CreateUser(Call& call) {
+  const bool first =
+      call.service().options().require_login && call.snapshot()->catalog().users.empty();
+  first ? AddFirstUser(call) : AddUser(call, /*first=*/false);
 }
 
 void UpdateUser(Call& call) {
@@ -181,7 +202,12 @@ void GrantRoles(Call& call) {
 void RevokeRoles(Call& call) {
   const User before = NamedUser(call);
   User after = before;
-  for (const Role& role : ParseRoles(call)) std::erase(after.roles, role);
+  for (const Role& role : ParseRoles(call)) {
+    std::erase_if(after.roles, [&](const Role& held) {  // Under any of its names.
+      return held.database == role.database && held.level == role.level &&
+             held.every_database == role.every_database;
+    });
+  }
   Replace(call, before, after);
 }
 
@@ -404,6 +430,12 @@ User UserIn(const catalog::Catalog& catalog, const std::string& id) {
 std::optional<User> FindUser(Call& call, std::string_view database, std::string_view name) {
   const auto record = call.service().users().Find(User::Id(database, name));
   return record ? std::optional(User::Decode(*record)) : std::nullopt;
+}
+
+Error StaleUsersError() {
+  return {Code::kNotPrimaryOrSecondary,
+          "this member is out of touch with a leader, so its users may be out of date. To read its "
+          "data, log in as __system on the database local, with the members' key as the password"};
 }
 
 write::Precondition CallerKeepsRights(const Call& call) {

@@ -22,4 +22,7 @@ write::Precondition CallerKeepsRights(const Call& call);
 // For a write, which needs what the call has required so far. Null without a login.
 std::shared_ptr<const write::Caller> CallerOf(const Call& call);
 
+// For what a member refuses while its users are stale. See member::Users::IsStale.
+Error StaleUsersError();
+
 }  // namespace underway::command

@@ -1,5 +1,6 @@
 #include "member/users.h"
 
+#include "auth/dumped_user.h"
 #include "effect/entry.h"
 #include "log/log.h"
 #include "store/store.h"
@@ -45,7 +46,29 @@ void Users::ReadLog() {
   last_logged_ = logged_.empty() ? 0 : logged_.back().point.position;
 }
 
+void Users::NoteConfirmed(Clock::time_point when) {
+  const Deadline later = when + kLongestUnconfirmed;
+  for (Deadline at = stale_at_; at < later && !stale_at_.compare_exchange_weak(at, later);) {
+  }
+}
+
 std::shared_ptr<const bson::Document> Users::Find(std::string_view id) const {
+  if (id != kKeyHolder || !IsStale(Clock::now())) return FindReplicated(id);
+  std::call_once(key_holder_made_, [this] {
+    const std::string& key = member_.replica().options().shared_key;
+    if (key.empty()) return;
+    const std::string salt = auth::Credential::Decoy("", kKeyHolder).salt;
+    const auth::User user{.database = "local",
+                          .name = "__system",
+                          .uuid = auth::RandomUserId(),
+                          .credential = auth::Credential::Derive(key, salt, auth::kIterations),
+                          .roles = {{"backup", auth::kAdminDatabase}}};
+    key_holder_ = std::make_shared<const bson::Document>(user.Encode());
+  });
+  return key_holder_;
+}
+
+std::shared_ptr<const bson::Document> Users::FindReplicated(std::string_view id) const {
   // The lock comes first: ReadLog forgets the changes that a newer snapshot holds.
   std::unique_lock lock(mutex_, std::defer_lock);
   if (last_logged_ > member_.replica().applied()) lock.lock();

@@ -32,7 +32,7 @@ void Split(const Address& address, __be32* host, __be16& port) {
 }  // namespace
 
 // See sock_diag(7).
-std::optional<uid_t> PeerAccount(int connected_fd) {
+std::optional<uid_t> PeerAccount(int connected_fd, ino_t* inode) {
   Address own{};
   Address other{};
   socklen_t size = sizeof own;
@@ -65,6 +65,7 @@ std::optional<uid_t> PeerAccount(int connected_fd) {
   // Without a match the kernel offers a listener on that port, and it gives a closed socket to
   // root.
   if (!answered || reply.found.idiag_state != TCP_ESTABLISHED) return std::nullopt;
+  if (inode != nullptr) *inode = reply.found.idiag_inode;
   return reply.found.idiag_uid;
 }
 

@@ -7,6 +7,7 @@
 #include <future>
 
 #include "auth/user.h"
+#include "base/audit_log.h"
 #include "base/metrics.h"
 #include "base/pool.h"
 #include "bson/fields.h"
@@ -16,21 +17,32 @@
 namespace underway::web {
 namespace {
 
-// Whether the request names a user who may monitor every database, with the right password.
-bool MayMonitor(const member::Users& users, const Request& request) {
-  if (request.user.empty()) return false;
-  const auto record = users.Find(auth::User::Id(auth::kAdminDatabase, request.user));
+// Nothing if the request names a user who may monitor every database, with the right password.
+std::optional<Response> Refusal(member::Users& users, const Request& request) {
+  if (request.user.empty()) return Unauthorized();
+  const std::string id = auth::User::Id(auth::kAdminDatabase, request.user);
+  const auto origin = auth::LoginThrottle::OriginOf(request.address, id);
+  if (!users.throttle().TakeTurn(origin, Clock::now())) {
+    return Response{429, "too many failed logins\n"};
+  }
+  const auto record = users.Find(id);
   // An unknown user takes as long to refuse as a wrong password.
   const auth::User user = record
                               ? auth::User::Decode(*record)
                               : auth::User{.credential = auth::Credential::Decoy("", request.user)};
   if (!user.credential.Matches(request.password)) {
+    users.throttle().NoteFailure(origin, Clock::now());
     auth::LogFailedLogin(record ? &user : nullptr, request.address);
-    return false;
+    return Unauthorized();
   }
-  return std::ranges::any_of(user.roles, [](const auth::Role& role) {
+  users.throttle().NoteSuccess(origin);
+  LogAudit("login", {{"user", id}, {"address", request.address}});
+  const auto monitors = [](const auth::Role& role) {
     return role.every_database && Includes(role.level, auth::Level::kMonitor);
-  });
+  };
+  if (std::ranges::any_of(user.roles, monitors)) return std::nullopt;
+  LogAudit("denied", {{"user", id}, {"address", request.address}, {"command", request.path}});
+  return Unauthorized();
 }
 
 std::string Label(std::string_view name, std::string_view value) {
@@ -118,7 +130,7 @@ class StoredGauges {
 
 }  // namespace
 
-Server::Handler Monitoring(member::Member& member, const member::Users* users) {
+Server::Handler Monitoring(member::Member& member, member::Users* users) {
   return [&member, users,
           stored = std::make_shared<StoredGauges>(member)](const Request& request) -> Response {
     if (request.path == "/healthz") return {200, "alive\n"};
@@ -127,7 +139,7 @@ Server::Handler Monitoring(member::Member& member, const member::Users* users) {
       return {status.healthy ? 200 : 503, fmt::format("{}\n", StateName(status.state))};
     }
     if (request.path != "/metrics") return NotFound();
-    if (users != nullptr && !MayMonitor(*users, request)) return Unauthorized();
+    if (auto refusal = users != nullptr ? Refusal(*users, request) : std::nullopt) return *refusal;
     std::string text = metrics::RenderAll();
     AddStore(text, member.store().statistics());
     text += stored->Render();

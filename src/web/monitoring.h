@@ -9,6 +9,6 @@ namespace underway::web {
 
 // Metrics name collections, so given `users` they need one who may read `admin`. The two
 // probes tell nothing but the member's state, and need none.
-Server::Handler Monitoring(member::Member& member, const member::Users* users);
+Server::Handler Monitoring(member::Member& member, member::Users* users);
 
 }  // namespace underway::web

@@ -374,7 +374,11 @@ bool Connection::HasClientLeft() const {
   return poll(&watched, 1, 0) > 0;
 }
 
-bool Connection::IsFromOwnAccount() const { return !closed_ && tls::PeerAccount(fd_) == geteuid(); }
+std::optional<ino_t> Connection::SocketOfOwnAccount() const {
+  ino_t inode = 0;
+  if (closed_ || tls::PeerAccount(fd_, &inode) != geteuid()) return std::nullopt;
+  return inode;
+}
 
 void Connection::Sever() {
   if (!closed_) shutdown(fd_, SHUT_RDWR);

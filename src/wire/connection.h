@@ -121,8 +121,8 @@ class Connection : public runtime::EventLoop::Watcher {
   bool hung_up() const { return hung_up_; }
   // Like hung_up(), but asks the kernel, which may know before the loop does.
   bool HasClientLeft() const;
-  // Whether the client is a process on this machine, under the same account as this one.
-  bool IsFromOwnAccount() const;
+  // The inode of the client's socket, if that is on this machine and of this process's account.
+  std::optional<ino_t> SocketOfOwnAccount() const;
   // Whether the request waited long in its socket, behind a standing queue of others.
   bool late() const { return late_ && !sent_ahead_; }
   runtime::EventLoop& loop() { return loop_; }

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from harness import BINARY, underway, wait_until
-from locked_set import key_flags
+from locked_set import create_first_user, key_flags
 from nemesis import Network
 from raw_wire import Raw
 
@@ -124,7 +124,7 @@ def test_a_follower_that_missed_a_change_of_password_fails_no_command(make_set, 
     members = make_set(3, ["--auth", *key_flags(tmp_path / "key")], start=False)
     members.network = Network(members, seed=1)
     with contextlib.closing(members.network):
-        members.start().client.admin.command("createUser", "ops", pwd="old", roles=["admin"])
+        create_first_user(members.start(), "ops", "old")
         admin = members.new_client(username="ops", password="old", w=3)
         admin.shop.c.insert_one({})
         follower = members.followers()[0]

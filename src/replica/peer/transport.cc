@@ -1,5 +1,6 @@
 #include "replica/peer/transport.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
@@ -14,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kRedialInterval = 100ms;
+constexpr auto kCrowdedGreeting = 500ms;
 constexpr auto kRefusalLogInterval = 10s;
 constexpr size_t kMaxAcceptingThreads = TaskThreads::kMaxThreads / 2;
 constexpr size_t kMaxInboundLinks = 256;
@@ -100,6 +102,13 @@ void Transport::Adopt(int fd) {
   const auto accept = [this, socket = std::make_shared<tls::Socket>(fd)] {
     Channel channel;
     try {
+      std::unique_lock lock(mutex_);
+      greeting_[socket.get()] = Clock::now();
+      lock.unlock();
+      const absl::Cleanup greeted = [&] {
+        lock.lock();
+        greeting_.erase(socket.get());
+      };
       channel = handshake_.Accept(socket);
     } catch (const std::exception& error) {
       const std::lock_guard lock(mutex_);
@@ -112,7 +121,12 @@ void Transport::Adopt(int fd) {
     if (channel.lane == Lane::kQuestions) return questions_asked_(std::move(channel));
     Arrive({std::move(channel), false});
   };
-  threads_.Spawn("accept", accept, kMaxAcceptingThreads);
+  if (threads_.Spawn("accept", accept, kMaxAcceptingThreads)) return;
+  // A stranger can hold a thread by saying nothing. A member dials again, and then finds room.
+  const std::lock_guard lock(mutex_);
+  for (const auto& [socket, began] : greeting_) {
+    if (Clock::now() > began + kCrowdedGreeting) socket->Interrupt();
+  }
 }
 
 void Transport::Report(const MemberId& peer, const std::exception* error) {

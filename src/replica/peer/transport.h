@@ -137,6 +137,7 @@ class Transport {
   std::map<MemberId, std::string> problems_;
   std::set<MemberId> with_other_key_;
   Deadline next_refusal_logged_;
+  std::map<tls::Socket*, Clock::time_point> greeting_;  // Accepted, and not yet proven, since then.
 };
 
 }  // namespace underway::replica

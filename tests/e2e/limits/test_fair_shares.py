@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
-from locked_set import ROOT, key_flags
+from locked_set import ROOT, create_first_user, key_flags
 from pymongo.errors import OperationFailure
 from raw_wire import Raw, ask, message
 from refusals import refused
@@ -17,8 +17,7 @@ OVERLOAD, PLACES = 262, 10_000
 def users(make_set, tmp_path):
     """The database `shop`, as each of two users."""
     members = make_set(1, ["--auth", "--max-cursors", 20, *key_flags(tmp_path / "key")])
-    with members.new_client() as stranger:
-        stranger.admin.command("createUser", "root", pwd=ROOT["password"], roles=["admin"])
+    create_first_user(members)
     members.client_options |= ROOT
     members.client.shop.c.insert_many({"_id": i} for i in range(3))
 

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY, TIMEOUT, underway, wait_until
-from locked_set import key_flags, tls_flags
+from locked_set import create_first_user, key_flags, tls_flags
 
 MARKUP = "<img src=x onerror=document.title='run'><b>&amp;"
 
@@ -118,7 +118,7 @@ def test_the_manual_lists_every_metric(make_set):
 def test_metrics_need_a_login_when_the_member_does(make_set, tmp_path):
     members = make_set(1, flags=["--auth", *key_flags(tmp_path / "key")], start=False)
     (port,) = start_with_http(members)
-    members.start().client.admin.command("createUser", "root", pwd="secret", roles=["root"])
+    create_first_user(members.start(), "root", "secret", "root")
     assert get(port, "/readyz")[0] == 200
     for login in (None, "root:wrong", "nobody:secret"):
         assert get(port, "/metrics", login)[0] == 401

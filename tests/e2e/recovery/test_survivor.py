@@ -2,7 +2,7 @@
 
 import pytest
 from harness import underway, wait_until
-from locked_set import key_flags, make_locked_set, root_uri
+from locked_set import create_first_user, key_flags, make_locked_set, root_uri
 from pymongo.errors import PyMongoError
 
 
@@ -16,7 +16,7 @@ def logs_in(member, user, password):
 
 def locked_set(make_set, tmp_path, *users):
     members = make_set(3, flags=["--auth", *key_flags(tmp_path / "key")])
-    members.client.admin.command("createUser", "ops", pwd="old", roles=["root"])
+    create_first_user(members, "ops", "old", "root")
     client = members.new_client(username="ops", password="old", w=3)
     for user in users:
         client.admin.command("createUser", user, pwd="old", roles=["root"], writeConcern={"w": 3})
@@ -32,7 +32,7 @@ def test_logins_and_backups_after_a_power_cut(make_set, tmp_path):
     for change in (
         {"dropUser": "dropped"},
         {"updateUser": "changed", "pwd": "new"},
-        {"updateUser": "demoted", "roles": ["read"]},
+        {"updateUser": "demoted", "roles": ["readAnyDatabase"]},
         {"createUser": "added", "pwd": "new", "roles": ["root"]},
     ):
         client.admin.command(change | {"writeConcern": {"w": 3}})

@@ -4,6 +4,7 @@ import contextlib
 import random
 import socket
 import stat
+import time
 
 import pytest
 from harness import underway, wait_until
@@ -171,3 +172,23 @@ def test_a_foreign_or_newer_directory_is_refused_untouched(make_set, tmp_path):
     assert (tmp_path / "install").exists()
     member.start()
     assert wait_until(lambda: member.client.shop.invoices.count_documents({})) == 1
+
+
+def test_silent_strangers_do_not_hold_every_thread_that_greets_members(make_set):
+    member = make_set(1).leader()
+
+    def dial(first_bytes):
+        link = socket.create_connection(("127.0.0.1", member.port))
+        link.sendall(first_bytes)
+        return link
+
+    def is_greeted():
+        with dial(b"UWPR?") as link, contextlib.suppress(ConnectionError):
+            return link.recv(1)
+
+    with contextlib.ExitStack() as strangers:
+        began = time.monotonic()
+        for _ in range(80):
+            strangers.enter_context(dial(b"UWPR"))
+        wait_until(is_greeted, "a free thread")
+        assert time.monotonic() - began < 5  # When they would time out.

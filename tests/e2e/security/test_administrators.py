@@ -3,7 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from locked_set import key_flags
+from locked_set import create_first_user, key_flags
 from pymongo.errors import OperationFailure
 from refusals import refused
 
@@ -15,7 +15,10 @@ def test_two_administrators_cannot_remove_each_other(make_set, tmp_path, command
     members = make_set(1, flags=["--auth", *key_flags(tmp_path / "key")])
 
     def create(creator, name):
-        creator.admin.command("createUser", name, pwd="secret", roles=["root"])
+        if creator is None:
+            create_first_user(members, name, "secret", "root")
+        else:
+            creator.admin.command("createUser", name, pwd="secret", roles=["root"])
         client = members.new_client(username=name, password="secret")
         client.admin.command("usersInfo")
         return name, client
@@ -27,7 +30,7 @@ def test_two_administrators_cannot_remove_each_other(make_set, tmp_path, command
             assert error.code == 13
             return False
 
-    survivor = create(members.client, "first")
+    survivor = create(None, "first")
     with ThreadPoolExecutor(2) as pool:
         for number in range(ROUNDS):
             pair = [survivor, create(survivor[1], f"user{number}")]
@@ -38,7 +41,7 @@ def test_two_administrators_cannot_remove_each_other(make_set, tmp_path, command
 
 def test_a_refusal_to_control_a_job_does_not_name_its_database(make_set, tmp_path):
     members = make_set(1, flags=["--auth", *key_flags(tmp_path / "key")])
-    members.client.admin.command("createUser", "root", pwd="secret", roles=["root"])
+    create_first_user(members, "root", "secret", "root")
     root = members.new_client(username="root", password="secret")
     root.admin.command("createUser", "guest", pwd="secret", roles=[])
     root.payroll.salaries.insert_many({"firm": n} for n in range(500))

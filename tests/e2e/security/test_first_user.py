@@ -2,11 +2,14 @@
 
 import hmac
 import os
+import subprocess
+import sys
 
 import pytest
 from harness import underway
 from locked_set import key_flags
 from raw_wire import Raw
+from relay import relay
 
 NOBODY = 65534
 FIRST = {"createUser": "ops", "pwd": "secret", "roles": ["admin"]}
@@ -26,12 +29,25 @@ def connect_as_nobody(member):
     return connection
 
 
+def create_from_a_driver(uri):
+    """In a process of its own, which relays nothing. Returns what it prints as an error."""
+    program = f"import pymongo; pymongo.MongoClient({uri!r}).admin.command({FIRST!r})"
+    return subprocess.run([sys.executable, "-c", program], capture_output=True, text=True).stderr
+
+
+def test_a_proxy_under_the_members_own_account_is_not_enough(members):
+    """KB726"""
+    with relay(members.leader(), lambda request, forward: forward(request)) as address:
+        assert "--key-file" in create_from_a_driver(f"mongodb://{address}/?directConnection=true")
+    assert create_from_a_driver(members.uri) == ""
+
+
 def test_a_local_address_is_not_enough(members):
     with connect_as_nobody(members.leader()) as proxy:
         refusal = proxy.command(FIRST, "admin")
         assert refusal.get("code") == 13 and "--key-file" in refusal["errmsg"]
         assert proxy.command(FIRST | {"keyProof": "00"}, "admin")["code"] == 13
-    assert members.client.admin.command(FIRST)["ok"]
+    assert create_from_a_driver(members.uri) == ""
 
 
 def test_the_key_lets_any_account_create_one_user(members, tmp_path):

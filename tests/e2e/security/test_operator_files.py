@@ -7,7 +7,7 @@ from codecs import BOM_UTF8
 import pytest
 from archive_tools import Archive
 from harness import underway, wait_until
-from locked_set import key_flags, tls_flags
+from locked_set import create_first_user, key_flags, tls_flags
 
 
 def test_keys_and_passwords_work_however_an_editor_saved_them(make_set, tmp_path):
@@ -17,7 +17,7 @@ def test_keys_and_passwords_work_however_an_editor_saved_them(make_set, tmp_path
     for member, text in zip(members.members, saved, strict=True):
         member.flags = ["--auth", *key_flags(tmp_path / f"key{member.index}")]
         member.flags[-1].write_bytes(text)
-    members.start().client.admin.command("createUser", "ops", pwd="a b", roles=["root"])
+    create_first_user(members.start(), "ops", "a b", "root")
 
     def status(text):
         (tmp_path / "password").write_bytes(text)

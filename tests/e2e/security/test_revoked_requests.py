@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import TIMEOUT, wait_until
-from locked_set import ROOT, key_flags
+from locked_set import ROOT, create_first_user, key_flags
 from refusals import refused
 
 UNAUTHORIZED = 13
@@ -18,8 +18,7 @@ INDEX = {"key": {"n": 1}, "name": "n_1", "unique": True}
 @pytest.fixture(scope="module")
 def members(make_module_set, tmp_path_factory):
     members = make_module_set(1, ["--auth", *key_flags(tmp_path_factory.mktemp("key") / "key")])
-    with members.new_client() as stranger:
-        stranger.admin.command("createUser", "root", pwd=ROOT["password"], roles=["admin"])
+    create_first_user(members)
     members.client_options |= ROOT
     return members
 
@@ -43,7 +42,7 @@ class Shop:
         verb = next(iter(command))
         before = self.waiting(verb)
         reply = self.pool.submit(db.command, command, **options)
-        wait_until(lambda: self.waiting(verb) > before)
+        wait_until(lambda: self.waiting(verb) > before or reply.done())
         return reply
 
     def revoke(self, loss):
@@ -65,7 +64,10 @@ def shop(members):
         {"find": "c", "filter": SLOW},
         {"aggregate": "c", "pipeline": [{"$match": SLOW}], "cursor": {}},
         {"distinct": "c", "key": "n", "query": SLOW},
+        {"count": "c", "query": SLOW},
+        {"explain": {"find": "c", "filter": SLOW}, "verbosity": "executionStats"},
         {"validate": "c", "docsPerSecond": 1},
+        {"dbHash": "c", "docsPerSecond": 1},
     ],
 )
 def test_a_running_read_is_ended(shop, command, loss):
@@ -111,6 +113,74 @@ def test_the_error_of_a_waiting_build_quotes_no_later_document(members, shop, lo
     members.client.admin.command("controlJob", job["id"], action="limit", docsPerSecond=0)
     with refused(UNAUTHORIZED):
         reply.result(TIMEOUT)
+
+
+@LOSSES
+def test_a_running_batch_of_a_cursor_is_ended(shop, loss):
+    session = shop.ana.client.start_session()
+    opened = shop.ana.command("find", "c", filter=SLOW, batchSize=0, session=session)
+    more = {"getMore": opened["cursor"]["id"], "collection": "c"}
+    reply = shop.send(shop.ana, more, session=session)
+    shop.revoke(loss)
+    with refused(UNAUTHORIZED):
+        reply.result(TIMEOUT)
+
+
+LAST = {"$expr": {"$eq": [{"$add": [LONG_ZERO, "$last"]}, 1]}}
+SET = {"$set": {"seen": True}}
+
+
+@LOSSES
+@pytest.mark.parametrize(
+    "command",
+    [
+        {"update": "few", "updates": [{"q": LAST, "u": SET}]},
+        {"update": "few", "updates": [{"q": LAST, "u": SET, "multi": True}], "comment": "runAsJob"},
+        {"delete": "few", "deletes": [{"q": LAST, "limit": 0}]},
+        {"findAndModify": "few", "query": LAST, "remove": True},
+        {"aggregate": "few", "pipeline": [{"$match": LAST}, {"$out": "few"}], "cursor": {}},
+        {
+            "aggregate": "few",
+            "pipeline": [{"$match": LAST}, SET, {"$merge": "few"}],
+            "cursor": {},
+        },
+    ],
+)
+def test_a_write_that_still_searches_changes_nothing(members, command, loss):
+    # It is tried again, with more to search, until the right has gone before the write is done.
+    for count in (8 << step for step in range(8)):
+        shop = Shop(members)
+        shop.root.few.insert_many(
+            {"_id": n, "zero": 0, "last": int(n == count)} for n in range(count + 1)
+        )
+        before = list(shop.root.few.find())
+        reply = shop.send(shop.ana, command, check=False)
+        shop.revoke(loss)
+        was_in_time = list(shop.root.few.find()) == before
+        outcome = reply.result(TIMEOUT)
+        shop.pool.shutdown()
+        if was_in_time:
+            break
+    assert outcome.get("writeErrors", [outcome])[0].get("code") == UNAUTHORIZED
+    assert list(shop.root.few.find()) == before
+
+
+def test_a_change_of_members_that_takes_effect_says_so(make_set, tmp_path):
+    """KB1502"""
+    members = make_set(1, ["--auth", *key_flags(tmp_path / "key")])
+    create_first_user(members)
+    members.client_options |= ROOT
+    shop, [founder], joiner = Shop(members), members.members, members.add_member()
+    members.client.admin.command("createUser", "deputy", pwd="secret-word", roles=["root"])
+    deputy = founder.new_client(username="deputy", password="secret-word").admin
+    config = deputy.command("replSetGetConfig")["config"]
+    config["version"] += 1
+    config["members"].append({"_id": 1, "host": joiner.address})
+    reply = shop.send(deputy, {"replSetReconfig": config})
+    wait_until(lambda: members.client.admin.command("dropUser", "deputy"), "the drop")
+    joiner.start()
+    assert reply.result(TIMEOUT)["ok"]
+    shop.pool.shutdown()
 
 
 def test_a_user_that_drops_itself_learns_that_it_did(shop):

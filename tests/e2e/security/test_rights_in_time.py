@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
-from locked_set import ROOT, key_flags
+from locked_set import ROOT, create_first_user, key_flags
 from pymongo.errors import PyMongoError
 from refusals import refused
 from transaction_tools import RawTransaction
@@ -19,8 +19,7 @@ SLOW = {"$expr": {"$eq": [LONG_ZERO, 0]}}
 @pytest.fixture(scope="module")
 def members(make_module_set, tmp_path_factory):
     members = make_module_set(3, ["--auth", *key_flags(tmp_path_factory.mktemp("key") / "key")])
-    with members.new_client() as stranger:
-        stranger.admin.command("createUser", "root", pwd=ROOT["password"], roles=["admin"])
+    create_first_user(members)
     members.client_options |= ROOT
     return members
 
@@ -143,8 +142,7 @@ def test_a_change_of_roles_waits_for_each_follower_that_serves_reads(members, lo
 
 def test_a_login_without_a_leader_outlasts_a_later_change_of_password(make_set, tmp_path):
     members = make_set(3, ["--auth", *key_flags(tmp_path / "key")])
-    with members.new_client() as stranger:
-        stranger.admin.command("createUser", "root", pwd=ROOT["password"], roles=["admin"])
+    create_first_user(members)
     members.client_options |= ROOT
     names = [f"app{i}" for i in range(5)]
     for name in names:

@@ -10,7 +10,7 @@ import pymongo
 import pytest
 from bson import Binary, Int64
 from harness import underway
-from locked_set import ROOT, key_flags, make_locked_set
+from locked_set import ROOT, create_first_user, key_flags, make_locked_set
 from pymongo.errors import PyMongoError
 from raw_wire import Raw, ask, message
 from refusals import refused
@@ -101,7 +101,9 @@ def test_the_first_user_is_an_administrator_and_closes_the_door(make_set, tmp_pa
     first = {"createUser": "root", "pwd": PASSWORD, "roles": ["admin"]}
     assert ask(member, {"find": "c"})["code"] == 13
     assert ask(member, first, "shop")["code"] == 13
-    assert ask(member, first, "admin")["ok"] == 1
+    with refused(13, "the role admin"):
+        create_first_user(members, "root", PASSWORD, "read")
+    create_first_user(members, "root", PASSWORD)
     assert ask(member, first | {"createUser": "second"}, "admin")["code"] == 13
     admin = members.new_client(username="root", password=PASSWORD).admin
     with refused(20):
@@ -226,8 +228,7 @@ def test_a_wrong_password_and_an_unknown_user_fail_alike_on_every_member(shared_
 
 def test_a_challenge_does_not_show_whether_its_user_exists(make_set, tmp_path):
     members = make_set(3, ["--auth", *key_flags(tmp_path / "key")])
-    first = {"createUser": "root", "pwd": PASSWORD, "roles": ["admin"]}
-    assert ask(members.leader(), first, "admin")["ok"] == 1
+    create_first_user(members, "root", PASSWORD)
 
     def salt(member, name, database):
         start = {"saslStart": 1, "mechanism": "SCRAM-SHA-256", "payload": b"n,,n=%s,r=x" % name}
