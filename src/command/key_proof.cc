@@ -1,6 +1,7 @@
 #include "command/key_proof.h"
 
 #include "auth/scram.h"
+#include "base/text.h"
 #include "command/service.h"
 #include "member/key.h"
 #include "member/member.h"
@@ -18,10 +19,15 @@ void RequireKeyProof(Call& call) {
   const auto view = call.service().topology().Current();
   const auto connection = static_cast<int32_t>(call.client().connection().peer().number);
   const replica::Options& options = call.member().replica().options();
-  for (const std::string& key : {options.shared_key, options.second_key}) {
-    if (!key.empty() &&
-        auth::SameSecret(proof, member::KeyProof(key, view->process_id.value(), connection))) {
-      return;
+  for (const std::string& saved : {options.shared_key, options.second_key}) {
+    // An editor may have marked either side's file.
+    const std::string key(WithoutByteOrderMark(saved));
+    for (const std::string& spelling : {key, "\xEF\xBB\xBF" + key}) {
+      if (!key.empty() &&
+          auth::SameSecret(proof,
+                           member::KeyProof(spelling, view->process_id.value(), connection))) {
+        return;
+      }
     }
   }
   Fail(Code::kUnauthorized, "that is not this member's key");

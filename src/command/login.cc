@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "base/text.h"
 #include "command/audit.h"
 #include "command/roles.h"
 #include "command/service.h"
@@ -28,7 +29,8 @@ void Answer(Call& call, std::string_view payload, bool done) {
 // against a salt, can read neither.
 std::string DecoySecret(const replica::Replica& replica) {
   const std::string set_id = replica.status().set_id;
-  return set_id.empty() ? "" : set_id + replica.options().shared_key;
+  return set_id.empty() ? ""
+                        : set_id + std::string(WithoutByteOrderMark(replica.options().shared_key));
 }
 
 void Challenge(Call& call, bool confirmed) {

@@ -1,6 +1,7 @@
 #include "member/users.h"
 
 #include "auth/dumped_user.h"
+#include "base/text.h"
 #include "effect/entry.h"
 #include "log/log.h"
 #include "store/store.h"
@@ -55,7 +56,7 @@ void Users::NoteConfirmed(Clock::time_point when) {
 std::shared_ptr<const bson::Document> Users::Find(std::string_view id) const {
   if (id != kKeyHolder || !IsStale(Clock::now())) return FindReplicated(id);
   std::call_once(key_holder_made_, [this] {
-    const std::string& key = member_.replica().options().shared_key;
+    const std::string_view key = WithoutByteOrderMark(member_.replica().options().shared_key);
     if (key.empty()) return;
     const std::string salt = auth::Credential::Decoy("", kKeyHolder).salt;
     const auth::User user{.database = "local",

@@ -167,15 +167,15 @@ def test_a_write_that_still_searches_changes_nothing(members, command, loss):
 
 def test_a_change_of_members_that_takes_effect_says_so(make_set, tmp_path):
     """KB1502"""
-    members = make_set(1, ["--auth", *key_flags(tmp_path / "key")])
+    members = make_set(3, ["--auth", *key_flags(tmp_path / "key")])
     create_first_user(members)
     members.client_options |= ROOT
-    shop, [founder], joiner = Shop(members), members.members, members.add_member()
+    shop, founder, joiner = Shop(members), members.leader(), members.add_member()
     members.client.admin.command("createUser", "deputy", pwd="secret-word", roles=["root"])
     deputy = founder.new_client(username="deputy", password="secret-word").admin
     config = deputy.command("replSetGetConfig")["config"]
     config["version"] += 1
-    config["members"].append({"_id": 1, "host": joiner.address})
+    config["members"].append({"_id": 3, "host": joiner.address})
     reply = shop.send(deputy, {"replSetReconfig": config})
     wait_until(lambda: members.client.admin.command("dropUser", "deputy"), "the drop")
     joiner.start()

@@ -47,27 +47,33 @@ def test_a_member_that_has_long_had_no_leader_is_read_only_with_the_key(make_set
     survivor = members.followers()[0]
     key = (tmp_path / "key").read_text().strip()
     key_holder = {"username": "__system", "password": key, "authSource": "local"}
+
+    def read(client):
+        """As mongosh asks. On a direct connection, PyMongo would prefer a primary."""
+        find = {"find": "c", "$readPreference": {"mode": "secondary"}}
+        return client.shop.command(find, readConcern={"level": "available"})["cursor"]["firstBatch"]
+
     with refused(18):
-        survivor.new_client(**key_holder).shop.c.find_one()
-    logged_in = survivor.new_client(readConcernLevel="available").shop.c
-    wait_until(logged_in.find_one, "the document")
+        read(survivor.new_client(**key_holder))
+    logged_in = survivor.new_client()
+    wait_until(lambda: read(logged_in), "the document")
     members.kill_together([member for member in members.members if member is not survivor])
 
     def asks_for_the_key():
         try:
-            logged_in.find_one()
+            read(logged_in)
         except NotPrimaryError as error:
             return "members' key" in str(error)
 
     wait_until(asks_for_the_key, "the users to go stale")
-    reader = survivor.new_client(readConcernLevel="available", **key_holder)
-    assert reader.shop.c.find_one() == {"_id": 1}
+    reader = survivor.new_client(**key_holder)
+    assert read(reader) == [{"_id": 1}]
     with refused(13):
-        reader.shop.c.insert_one({})
-    wait_until(members.start().client.shop.c.find_one, "a leader")
-    assert wait_until(logged_in.find_one) == {"_id": 1}
+        reader.shop.command("insert", "c", documents=[{}])
+    members.start()
+    assert wait_until(lambda: read(logged_in), "a leader") == [{"_id": 1}]
     with refused(18):
-        survivor.new_client(**key_holder).shop.c.find_one()
+        read(survivor.new_client(**key_holder))
 
 
 def test_logins_without_tls_beyond_loopback_need_consent(make_set, tmp_path):
