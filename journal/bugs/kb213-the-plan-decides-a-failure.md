@@ -6,10 +6,17 @@
 
 **Cause.** An index lets a plan skip the rest of a value, or stop at the limit. A scan evaluates every document.
 
-**Fix.** No plan skips values if the filter has a `$expr`, or a `$first` has an operator. When a filter fails during a sort with a limit, the sort
-begins again and places the failure where its document belongs, so it is raised only if the result reaches it. Among ties, and under a limit without a
-sort, the order is open, and so is whether the document is reached.
+**The first fix.** No plan skips values if the filter has a `$expr`, or a `$first` has an operator. A sort that met a failure began again, and placed the failure where its document belongs.
+That left the cases in which the order is open: among ties, and under a limit without a sort.
 
-**Test.** `test_the_plan_does_not_decide_whether_an_expression_fails`, and the property test.
+**The fix.** A failing document now comes after all results that tie with it, and without a sort all results tie. Every plan notes the failure and goes on. It raises the error before the first result
+that sorts behind that document, or at its end. So the number of matches decides, and not their order. That replaced the second sort, and the failure that a trial kept. A query with no sort and no limit
+fails by every plan anyway, and still does so at once.
 
-**Cost.** Such a `distinct` or `$group` reads every entry within its bounds. A sort with a limit that meets a failure reads the collection, on one thread.
+Forcing the stored order on every filter with `$expr` was rejected, since "the latest ten" by a backward index would then sort the whole range.
+
+A later stage still fails only on the documents that reach it, and which those are follows any order that the query leaves open.
+
+**Tests.** `test_the_plan_does_not_decide_whether_an_expression_fails`, `test_a_failure_comes_after_the_matches_that_tie_with_it`, and the property test.
+
+**Cost.** Such a `distinct` or `$group` reads every entry within its bounds. A limited query or a write whose filter fails on every document reads them all before it says so. Some queries now answer where MongoDB gives an error.

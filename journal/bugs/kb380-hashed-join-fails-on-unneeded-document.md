@@ -10,5 +10,5 @@
 
 **Test.** `test_a_join_fails_only_on_a_document_that_is_reached`.
 
-**Cost.** One scan for each input that meets such a document, and a copy of each hashed input's stages. If a MiB of one input's matches has been handed on, and
-the plan begins otherwise, as with `$rand`, the join still fails. The first form of this fix caused [KB402](kb402-replanned-join-repeats-matches.md).
+**Cost.** One scan for each input that meets such a document, and a copy of each hashed input's stages. Matches with `$rand` cannot be found again once a part of
+them has been handed on, so such a join before an `$unwind` is never hashed (`test_a_join_by_chance_answers_alike_with_a_hash_table`). The first form of this fix caused [KB402](kb402-replanned-join-repeats-matches.md).

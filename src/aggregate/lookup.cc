@@ -242,7 +242,8 @@ class Lookup : public Stage {
     const Environment inner = Inner();
     hashed_stages_.reset();
     const auto plan = [&] { return OpenNested(from_, stages, inner, {}, join_paths_); };
-    if (scans_ == 0) return plan();
+    // Matches by chance that were handed on could not be found again: see Replan.
+    if (scans_ == 0 || (parts_ != nullptr && !repeatable_)) return plan();
     if (MayHaveJoinIndex()) {
       if (auto planned = plan(); planned->HasJoinIndex()) return planned;
     }

@@ -83,6 +83,7 @@ class Chain : public Nested {
     ParseStages();
     if (!fields_.whole_document) query.fields = &fields_;
     query.any_order = ignores_order_ && query.skip == 0 && query.limit == 0;
+    query.may_stop_early = std::ranges::count(Rest(), "$limit", &Element::name) != 0;
     if (!stages_.empty()) {
       query.first_of_each = stages_.front()->FirstOfEach();
       query.sample = stages_.front()->SampleSize();

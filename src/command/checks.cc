@@ -92,7 +92,7 @@ void FindDuplicates(Call& call) {
   const catalog::IndexSpec spec =
       index::ParseSpec(ToDocument(call.arguments()["index"]), false,
                        aggregate::DefaultCollator(call.snapshot()->catalog(), ns));
-  call.reply().AddAll(call.member().jobs().FindDuplicates(ns, spec, call.op()));
+  call.reply().AddAll(call.member().jobs().FindDuplicates(call.snapshot(), ns, spec, call.op()));
 }
 
 template <void (*Check)(Call&)>

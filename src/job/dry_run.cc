@@ -13,11 +13,12 @@ constexpr uint64_t kEntriesPerCheck = 4096;
 
 class DryRun {
  public:
-  DryRun(const Environment& env, const catalog::IndexSpec& spec, Operation& op)
+  DryRun(const Environment& env, std::shared_ptr<const store::Snapshot> snapshot,
+         const catalog::IndexSpec& spec, Operation& op)
       : env_(env),
         spec_(spec),
         op_(op),
-        snapshot_(env.store.Current()),
+        snapshot_(std::move(snapshot)),
         files_{env.store.files(), "dry" + Hex(RandomBytes(8))} {}
 
   // What stays behind goes at the next start.
@@ -120,9 +121,10 @@ class DryRun {
 
 }  // namespace
 
-bson::Document FindDuplicates(const Environment& env, std::string_view ns,
+bson::Document FindDuplicates(const Environment& env,
+                              std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                               const catalog::IndexSpec& spec, Operation& op) {
-  return DryRun(env, spec, op).Run(ns);
+  return DryRun(env, std::move(snapshot), spec, op).Run(ns);
 }
 
 }  // namespace underway::job

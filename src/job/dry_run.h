@@ -9,7 +9,8 @@
 namespace underway::job {
 
 // See Engine::FindDuplicates. It sorts as a build does, but keeps no checkpoint and no file.
-bson::Document FindDuplicates(const Environment& env, std::string_view ns,
+bson::Document FindDuplicates(const Environment& env,
+                              std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                               const catalog::IndexSpec& spec, Operation& op);
 
 }  // namespace underway::job

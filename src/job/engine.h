@@ -19,8 +19,9 @@
 #include "job/options.h"
 
 namespace underway::store {
+class Snapshot;
 class Store;
-}
+}  // namespace underway::store
 namespace underway::apply {
 class Applier;
 }
@@ -69,7 +70,8 @@ class Engine {
 
   // The dry run of a unique index, over one snapshot, in bounded memory. Blocks. Returns
   // {duplicateKeys: N, duplicates: [{key: {...}, ids: [...]}]}, listing the first hundred keys.
-  bson::Document FindDuplicates(std::string_view ns, const catalog::IndexSpec& spec, Operation& op);
+  bson::Document FindDuplicates(std::shared_ptr<const store::Snapshot> snapshot,
+                                std::string_view ns, const catalog::IndexSpec& spec, Operation& op);
 
  private:
   class Parts;

@@ -186,7 +186,8 @@ bool Runner::Idle() const {
   return planned_wakes_ == wakes_ && tasks_.empty() && plan_.work.empty();
 }
 
-bson::Document Runner::FindDuplicates(std::string_view ns, const catalog::IndexSpec& spec,
+bson::Document Runner::FindDuplicates(std::shared_ptr<const store::Snapshot> snapshot,
+                                      std::string_view ns, const catalog::IndexSpec& spec,
                                       Operation& op) {
   std::unique_lock lock(mutex_);
   if (!running_) Fail(Code::kNotPrimaryOrSecondary, "this member is not running jobs");
@@ -198,7 +199,8 @@ bson::Document Runner::FindDuplicates(std::string_view ns, const catalog::IndexS
     changed_.notify_all();
   };
   Progress progress;
-  return job::FindDuplicates({store_, options_, memory_, *throttle, progress}, ns, spec, op);
+  return job::FindDuplicates({store_, options_, memory_, *throttle, progress}, std::move(snapshot),
+                             ns, spec, op);
 }
 
 void Runner::Supervise() {

@@ -67,7 +67,8 @@ class Runner {
   bool Idle() const;
 
   // See Engine::FindDuplicates.
-  bson::Document FindDuplicates(std::string_view ns, const catalog::IndexSpec& spec, Operation& op);
+  bson::Document FindDuplicates(std::shared_ptr<const store::Snapshot> snapshot,
+                                std::string_view ns, const catalog::IndexSpec& spec, Operation& op);
 
  private:
   struct Task {

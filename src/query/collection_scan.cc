@@ -149,15 +149,24 @@ class Piece {
       ++examined_;
       const bson::View document = scan_ ? scan_->document() : cursor_->document();
       op.Tick(1 + TicksFor(document));
-      if (!shared_.filter->Matches(document)) continue;
-      if (!scan_ || columns_->has_results()) return document;
-      if (!shared_.collection->Fetch(scan_->key(), fetched_, WholeScanAccess(shared_))) {
-        Fail(Code::kDataCorruptionDetected, "the columns of {} name a missing document",
-             shared_.collection->definition().ns);
+      try {
+        if (!shared_.filter->Matches(document)) continue;
+      } catch (const filter::Undecided& failure) {
+        shared_.failures->Add(failure, AsResult(document));
+        continue;
       }
-      return fetched_.document();
+      return AsResult(document);
     }
     return std::nullopt;
+  }
+
+  bson::View AsResult(bson::View examined) {
+    if (!scan_ || columns_->has_results()) return examined;
+    if (!shared_.collection->Fetch(scan_->key(), fetched_, WholeScanAccess(shared_))) {
+      Fail(Code::kDataCorruptionDetected, "the columns of {} name a missing document",
+           shared_.collection->definition().ns);
+    }
+    return fetched_.document();
   }
 
   bool MoveInRows() {

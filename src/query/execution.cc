@@ -117,6 +117,11 @@ bool MindsTies(const Query& query) {
          (query.sort["_id"].missing() || query.collator != nullptr);
 }
 
+// A write to one document asks for any order, and for no limit.
+bool MayStopEarly(const Query& query) {
+  return query.limit != 0 || !query.sort.empty() || query.may_stop_early || query.any_order;
+}
+
 bool Samples(const Query& query, const Goal& goal) {
   return query.sample != 0 && goal.conjuncts.empty() && query.sort.empty() &&
          !HasHint(query.hint) && query.skip == 0 && query.limit == 0 &&
@@ -143,9 +148,12 @@ Execution::Execution(std::shared_ptr<const store::Snapshot> snapshot, std::strin
 
   shared_ = {.collection = snapshot_->Find(ns),
              .filter = query.filter != nullptr ? query.filter : &everything,
+             .failures = &failures_,
              .memory_bytes = query.sort_options.memory_bytes / 4,
              .bulk = query.limit == 0 || !query.sort.empty()};
   if (query.sort.empty() && query.skip == 0 && query.limit == 0) shared_.reducer = query.reducer;
+  if (shared_.reducer == nullptr && MayStopEarly(query))
+    failures_.Defer(natural ? bson::View() : query.sort, query.collator);
   if (shared_.collection == nullptr) {
     missing_ns_ = ns;
     return;
@@ -222,11 +230,7 @@ void Execution::Start(Operation& op) {
     winner_ = *model_;
     return Start(op);
   }
-  try {
-    Sort(query_.sort_options, op);
-  } catch (const filter::Undecided&) {
-    SortWithFailures(op);
-  }
+  Sort(query_.sort_options, op);
 }
 
 void Execution::OpenWinner() {
@@ -251,42 +255,16 @@ void Execution::Sort(const SortOptions& options, Operation& op) {
 }
 
 // A sort that only restores the model's order must fail no query, and hold little memory. False if
-// the model must run instead, which meets any failure that counts.
+// the model must run instead.
 bool Execution::Reorder(Operation& op) {
   if (op.memory()->IsTight()) return false;
   try {
     Sort({.memory_bytes = std::min(query_.sort_options.memory_bytes, kMaxReorderedBytes)}, op);
     return true;
-  } catch (const filter::Undecided&) {
-    return false;
   } catch (const Error& error) {
     if (error.code() != Code::kQueryExceededMemoryLimitNoDiskUseAllowed) throw;
     return false;
   }
-}
-
-// A plan that has the order stops where its reader does, so a failure counts only if its document
-// is reached. This begins again, and sorts the first such document along with the matches.
-void Execution::SortWithFailures(Operation& op) {
-  source_.reset();
-  sorter_ = std::make_unique<Sorter>(wanted(), query_.sort_options);
-  sorted_as_ = Sorted::kDocuments;
-  const Candidate everything{.table = Table::Documents(*goal_.collection), .exact = true};
-  const std::unique_ptr<Source> source = OpenSource(everything, shared_);
-  ResultKey key(goal_, TiesFor(everything));
-  std::string failed_key;
-  while (source->Advance(op)) {
-    const bson::View document = source->Current(op);
-    try {
-      if (shared_.filter->Matches(document)) sorter_->Add(key.Of({document}, *sorter_), document);
-    } catch (const filter::Undecided&) {
-      const std::string_view own = key.Of({document}, *sorter_);
-      if (failure_ && own >= failed_key) continue;
-      failed_key = own;
-      failure_ = std::current_exception();
-    }
-  }
-  if (failure_) sorter_->Add(failed_key, {});
 }
 
 void Execution::NoteFieldsRead(const Candidate& winner) {
@@ -350,25 +328,28 @@ bool Execution::Advance(Operation& op) {
   if (source_ == nullptr && sorter_ == nullptr) return false;
   if (query_.limit != 0 && shared_.stats.returned == query_.limit) return false;
   for (;; ++skipped_) {
-    if (sorter_ != nullptr) {
-      const std::optional<bson::View> next = sorter_->Next(op);
-      if (!next) return false;
-      if (failure_ && next->empty()) std::rethrow_exception(failure_);
-      sorted_ = *next;
-    } else if (!source_->Advance(op)) {
+    const std::optional<bson::View> next = sorter_ != nullptr ? sorter_->Next(op) : std::nullopt;
+    if (sorter_ != nullptr ? !next : !source_->Advance(op)) {
+      failures_.ThrowIfAny();
       return false;
     }
+    if (next) sorted_ = *next;
+    if (failures_.MayPrecedeResults()) failures_.ThrowIfBefore(Current(op));
     if (skipped_ == query_.skip) break;
   }
   ++shared_.stats.returned;
   return true;
 }
 
+bson::View Execution::Current(Operation& op) {
+  if (sorter_ == nullptr) return source_->Current(op);
+  return sorted_as_ == Sorted::kDocuments ? sorted_ : FetchSorted(op);
+}
+
 std::optional<bson::View> Execution::Next(Operation& op) {
   if (!Advance(op)) return std::nullopt;
-  if (sorter_ != nullptr) return sorted_as_ == Sorted::kDocuments ? sorted_ : FetchSorted(op);
-  const bson::View document = source_->Current(op);
-  if (skips_values_ &&
+  const bson::View document = Current(op);
+  if (skips_values_ && sorter_ == nullptr &&
       bson::IsMostPreferred(expr::FindNested(document, expr::SplitPath(query_.first_of_each)))) {
     source_->SkipValue();
   }
@@ -388,6 +369,7 @@ int64_t Execution::Count(Operation& op) {
     started_ = true;
     return shared_.stats.returned = query_.limit == 0 ? left : std::min(left, query_.limit);
   }
+  if (query_.limit == 0) failures_.StopDeferring();
   int64_t count = 0;
   while (Advance(op)) ++count;
   return count;

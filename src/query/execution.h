@@ -1,7 +1,6 @@
 // A plan in general: the chosen source, then a sort if it lacks the order, then skip and limit.
 #pragma once
 
-#include <exception>
 #include <memory>
 #include <optional>
 #include <string>
@@ -56,8 +55,8 @@ class Execution : public Plan {
   void NoteFieldsRead(const Candidate& winner);
   void SortDocuments(Operation& op);
   void SortEntries(Operation& op);
-  void SortWithFailures(Operation& op);
   bson::View FetchSorted(Operation& op);
+  bson::View Current(Operation& op);
   // Moves to the next result, without reading it if it need not.
   bool Advance(Operation& op);
 
@@ -66,6 +65,7 @@ class Execution : public Plan {
   const Query query_;
   std::string missing_ns_;  // if there is no such collection
   Goal goal_;
+  Failures failures_;
   SharedState shared_;
   std::vector<Candidate> candidates_;
   size_t winner_ = 0;            // once picked
@@ -79,7 +79,6 @@ class Execution : public Plan {
   bson::View sorted_;  // the sorter's current document
   Sorted sorted_as_ = Sorted::kDocuments;
   std::optional<store::Record> fetched_;
-  std::exception_ptr failure_;  // For which an empty document in the sorter stands.
 };
 
 }  // namespace underway::query

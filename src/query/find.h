@@ -45,6 +45,8 @@ struct Query {
   Reducer* reducer = nullptr;
   // The caller does not mind the order that the sort leaves open.
   bool any_order = false;
+  // The caller has a limit of its own, which the plan cannot know.
+  bool may_stop_early = false;
   // If no index narrows one of these paths, that order is the stored one, as in a hash join.
   std::span<const std::string> join_paths;
   // Refuses a hinted index that may lack a match. MongoDB would leave such a match out.

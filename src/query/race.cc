@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
-#include <exception>
 #include <optional>
 
 #include "query/collection_scan.h"
@@ -123,8 +122,8 @@ class Trial : public Source {
       const Stats& stats = shared_.stats;
       shared_.pause_at =
           stats.keys_examined + stats.documents_examined + 1 + (budget - Cost()) / kMostEntryCost;
-      if (!TryAdvance(op)) {
-        done = ended_ = failure_ || !shared_.paused;
+      if (!source_->Advance(op)) {
+        done = ended_ = !shared_.paused;
       } else if (wanted_ == 0) {
         source_->SkipValue();
       } else {
@@ -153,29 +152,14 @@ class Trial : public Source {
 
   bool Advance(Operation& op) override {
     if (std::exchange(replaying_, true) && !results_.empty()) results_.pop_front();
-    if (results_.empty() && failure_) std::rethrow_exception(failure_);
     return !results_.empty() || source_->Advance(op);
   }
   bson::View Current(Operation& op) override {
     return results_.empty() ? source_->Current(op) : results_.front().view();
   }
-  size_t Park() override {
-    return (results_.empty() ? 0 : bytes_) + (failure_ ? 0 : source_->Park());
-  }
+  size_t Park() override { return (results_.empty() ? 0 : bytes_) + source_->Park(); }
 
  private:
-  // The caller may stop before the document on which the filter fails, so that ends the trial, and
-  // is thrown only after its results.
-  bool TryAdvance(Operation& op) {
-    try {
-      return source_->Advance(op);
-    } catch (const filter::Undecided&) {
-      if (wanted_ == 0) throw;
-      failure_ = std::current_exception();
-      return false;
-    }
-  }
-
   int64_t Cost() const {
     // A scan cannot pause within a round of pieces, and each round doubles what it has read. So
     // this includes half of the next.
@@ -199,7 +183,6 @@ class Trial : public Source {
   std::unique_ptr<Source> source_;
   Stats stats_;
   std::deque<bson::Document> results_;
-  std::exception_ptr failure_;
   size_t bytes_ = 0;
   bool ended_ = false;
   bool replaying_ = false;

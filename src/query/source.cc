@@ -44,7 +44,7 @@ class IdSource : public Source {
       ++shared_.stats.keys_examined;
       ++shared_.stats.documents_examined;
       op.Tick(TicksFor(record_.document()));
-      if (candidate_.exact || shared_.filter->Matches(record_.document())) return true;
+      if (candidate_.exact || shared_.Matches(record_.document())) return true;
     }
     return false;
   }
@@ -172,7 +172,7 @@ class ScanSource : public Source {
       whole_.reset();
       rebuilt_ = false;
       if (may_repeat_ && cursor().hint() == index::kSeveralKeys && IsRepeat(op)) continue;
-      if (candidate_.exact || shared_.filter->Matches(Read(candidate_.covers_filter, op))) {
+      if (candidate_.exact || shared_.Matches(Read(candidate_.covers_filter, op))) {
         return true;
       }
     }

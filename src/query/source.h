@@ -7,6 +7,7 @@
 #include "base/operation.h"
 #include "filter/filter.h"
 #include "query/candidate.h"
+#include "query/failures.h"
 #include "query/find.h"
 
 namespace underway::query {
@@ -19,8 +20,16 @@ struct SharedState {
     return paused;
   }
 
+  bool Matches(bson::View document) const try {
+    return filter->Matches(document);
+  } catch (const filter::Undecided& failure) {
+    failures->Add(failure, document);
+    return false;
+  }
+
   const store::CollectionView* collection = nullptr;
   const filter::Filter* filter = nullptr;
+  Failures* failures = nullptr;
   size_t memory_bytes = 0;  // for remembering which documents were seen
   bool bulk = false;        // the whole result will be read
   int64_t wanted = 0;       // how many results will be read, if that is known

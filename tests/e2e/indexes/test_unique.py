@@ -161,3 +161,12 @@ def test_a_leader_that_lacks_a_unique_index_accepts_no_duplicate(make_set):
     assert invoices.index_names(slow) == set()
     job.await_end()
     invoices.check(BY_SERIAL)
+
+
+def test_the_search_for_duplicates_reads_the_pinned_snapshot(db):
+    db.c.insert_many([{"_id": 1, "k": 1}, {"_id": 2, "k": 1}])
+    position = db.client.admin.command("pinSnapshot")["position"]
+    db.c.delete_one({"_id": 2})
+    search = {"findDuplicates": "c", "index": {"key": {"k": 1}, "name": "k"}}
+    assert db.command(search)["duplicateKeys"] == 0
+    assert db.command(search | {"atPosition": position})["duplicateKeys"] == 1

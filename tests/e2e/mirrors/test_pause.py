@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
+from merge_tools import ROWS, control, load, midway
 from mirror_tools import BLOCKED, assert_equal, watched_mirror
 from replica_tools import running_out, unfinished_output
 
@@ -125,6 +126,20 @@ def test_a_collection_that_is_merely_named_like_an_output_moves(make_set, make_m
     mine.insert_one({"firm": 1})
     make_mirror(source, target, *scope).start().following().finish()
     assert list(target.client.shop[mine.name].find()) == list(mine.find())
+
+
+def test_finish_waits_for_a_merge_that_runs_as_a_job(make_set, make_mirror):
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    shop = source.client.shop
+    load(shop)
+    mirror = make_mirror(source, target).start().following()
+    with midway(shop, [{"$merge": "t"}]) as (job, merge), ThreadPoolExecutor(1) as pool:
+        finish = pool.submit(mirror.finish)
+        mirror.wait_until(lambda: "waiting" in mirror.status()["activity"])
+        control(shop, job, "limit", docsPerSecond=0)
+        finish.result()
+        merge.result()
+    assert target.client.shop.t.count_documents({}) == ROWS
 
 
 def test_the_way_back_begins_while_a_failed_out_lingers(make_set, make_mirror):

@@ -180,6 +180,36 @@ def test_an_expression_fails_only_on_a_document_that_is_reached(db, indexes):
         db.c.find_one_and_delete(query, sort=[("day", 1)])
 
 
+@pytest.mark.parametrize("index", [None, [("day", 1)], [("day", -1)], [("firm", 1), ("day", -1)]])
+@pytest.mark.parametrize("sort", [None, [("firm", 1)]])
+@pytest.mark.parametrize("bad", [0, 4])
+def test_a_failure_comes_after_the_matches_that_tie_with_it(db, index, sort, bad):
+    db.c.insert_many({"_id": n, "firm": 1, "day": n, "qty": int(n != bad)} for n in range(5))
+    if index:
+        db.c.create_index(index)
+    query = {"firm": {"$gte": 0}, "day": {"$gte": 0}, "$expr": {"$divide": [1, "$qty"]}}
+    assert len(list(db.c.find(query, sort=sort, limit=4))) == 4
+    stages = [{"$match": query}, {"$unwind": "$day"}, {"$limit": 4}]
+    assert len(list(db.c.aggregate(stages))) == 4
+    assert db.command("count", "c", query=query, limit=4)["n"] == 4
+    assert db.c.find_one_and_update(query, {"$set": {"seen": True}}, sort=sort)["_id"] != bad
+    with refused(naming="zero"):
+        list(db.c.find(query, sort=sort, limit=5))
+
+
+def test_a_join_by_chance_answers_alike_with_a_hash_table(db):
+    """The last firm's failing invoice comes after a part of its matches has been handed on."""
+    db.firms.insert_many({"_id": n} for n in range(3))
+    db.c.insert_many(
+        {"_id": n, "firm": n % 3, "qty": int(n != 62), "pad": "x" * 150_000} for n in range(72)
+    )
+    stages = [{"$match": {"$expr": {"$divide": [1, "$qty"]}}}, {"$set": {"luck": {"$rand": {}}}}]
+    join = {"from": "c", "localField": "_id", "foreignField": "firm", "as": "c"}
+    join["pipeline"] = [*stages, {"$limit": 22}]
+    found = db.firms.aggregate([{"$lookup": join}, {"$unwind": "$c"}, {"$count": "n"}])
+    assert list(found) == [{"n": 66}]
+
+
 @pytest.mark.parametrize("index", [None, ["firm"], ["age", "firm", "_id"]])
 def test_a_join_fails_only_on_a_document_that_is_reached(db, index):
     """The last firm's failing invoice comes after a part of its matches has been handed on."""

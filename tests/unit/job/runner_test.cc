@@ -529,17 +529,18 @@ TEST_F(RunnerTest, ADryRunCountsEveryDuplicateKeyAndListsTheFirst) {
   Restart();
   Fill(20'000);
   Operation op;
-  EXPECT_EQ(runner_->FindDuplicates(kNs, serial_, op)["duplicateKeys"].AsInt64(), 0);
+  EXPECT_EQ(runner_->FindDuplicates(store().Current(), kNs, serial_, op)["duplicateKeys"].AsInt64(),
+            0);
   for (int i = 0; i < 150; ++i) {
     db_->Put(kNs, fmt::format(R"({{"_id": {}, "serial": {}}})", -1 - i, 200 * i));
   }
-  const bson::Document found = runner_->FindDuplicates(kNs, serial_, op);
+  const bson::Document found = runner_->FindDuplicates(store().Current(), kNs, serial_, op);
   EXPECT_EQ(found["duplicateKeys"].AsInt64(), 150);
   EXPECT_EQ(found["duplicates"].AsView().Count(), kMaxOffenders);
   EXPECT_EQ(bson::Document(found["duplicates"].AsView()["1"].AsView()),
             bson::FromJson(R"({"key": {"serial": 200}, "ids": [-2, 200]})"));
   op.Kill();
-  EXPECT_THROW(runner_->FindDuplicates(kNs, serial_, op), Error);
+  EXPECT_THROW(runner_->FindDuplicates(store().Current(), kNs, serial_, op), Error);
   EXPECT_THAT(store().files().List(), IsEmpty());
 }
 
