@@ -24,6 +24,8 @@ constexpr auto kPatience = 1s;
 // If so many reads find everything in memory, it rests.
 constexpr int64_t kSampleReads = 64;
 constexpr auto kRestWhenWarm = 200ms;
+// In a second. On a slower disk its many threads would take most of what requests leave to a job.
+constexpr double kLeastDiskBytesBesideJobs = 32 << 20;
 
 metrics::Counter warmed("underway_warmed_documents_total",
                         "Documents read only so that this member would lead with a warm cache.");
@@ -57,6 +59,10 @@ void CacheWarmer::Note(std::span<const Committed> entries) {
   };
   if (batch_ && add_to(*batch_)) return;
   if (pool_.queued() > 0) return Rest();
+  if (store_.scheduler().disk_rate(runtime::kRead) < kLeastDiskBytesBesideJobs &&
+      !store_.Current()->unfinished().empty()) {
+    return Rest();
+  }
   batch_ = std::make_shared<Batch>();
   add_to(*batch_);
   pool_.Post([this, batch = batch_, before = store_.Current()] {

@@ -10,7 +10,10 @@
 #include <thread>
 
 #include "base/coding.h"
+#include "base/metrics.h"
+#include "bson/json.h"
 #include "log/disk.h"
+#include "support/applied_store.h"
 #include "support/temp_dir.h"
 
 namespace underway::member {
@@ -77,6 +80,44 @@ TEST(StoreMachine, ACheckpointIsReadWithinTheLimitOfBackgroundWork) {
   }
   if (BlocksRead() - blocks < 4000) GTEST_SKIP() << "the directory is in memory";
   EXPECT_GT(took, std::chrono::milliseconds(400));
+}
+
+std::string WarmedDocuments() {
+  const std::string all = metrics::RenderAll();
+  const size_t line = all.find("\nunderway_warmed_documents_total") + 1;
+  return all.substr(line, all.find('\n', line) - line);
+}
+
+TEST(StoreMachine, TheNextLeaderLeavesASlowDiskToAJob) {
+  const test::TempDir directory;
+  test::AppliedStore db({.directory = directory.path() / "store",
+                         .cache_bytes = 16 << 20,
+                         .scheduler = SchedulerOfABusyDisk()},
+                        1);
+  StoreMachine machine(db.store(), db.applier(), nullptr);
+  const std::filesystem::path path = directory.path() / "1.sst";
+  log::Disk::Real().Replace(path, "x");
+  while (db.store().scheduler().disk_rate(runtime::kRead) == runtime::kUnlimited) {
+    machine.ReadCheckpoint(path, 0, 1, kNoDeadline);
+  }
+  db.Change(catalog::CreateCollection{"db.c"});
+  db.Put("db.c", R"({"_id": 1})");
+  db.Change(catalog::StartMigration{"db.c", {.version = 2, .cluster_by = "firm"}});
+  const catalog::Collection collection = *db.Current()->catalog().Find("db.c");
+  const bson::Document document = bson::FromJson(R"({"_id": 1})");
+  const std::string payload = effect::Encode(
+      {.body = effect::Writes{collection.id, {{effect::Kind::kDelete, document.view()}}}});
+  const Committed entry{.payload = payload};
+  const std::string before = WarmedDocuments();
+  CacheWarmer warmer(db.store());
+  const auto warms = [&] {
+    warmer.Note({&entry, 1});
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    return WarmedDocuments() != before;
+  };
+  EXPECT_FALSE(warms());
+  db.Change(catalog::AbortJob{collection.migration});
+  while (!warms()) continue;
 }
 
 int64_t ReadCalls() {
