@@ -30,7 +30,7 @@ std::optional<catalog::SetAside> DecideAside(const View& view, const Reports& re
   }
   serving.erase(*next);
   if (!IsMajority(view, serving)) return std::nullopt;
-  // Only a member with every unique index can lead, so two such must stay.
+  // Nobody can borrow the indexes of the collection that it migrates, so two holders must stay.
   const auto enforces = [&](const MemberId& each) { return reports.at(each)->has_all_enforced; };
   if (enforces(*next) && std::ranges::count_if(serving, enforces) < 2) return std::nullopt;
   holders.insert(*next);

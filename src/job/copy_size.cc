@@ -61,6 +61,7 @@ size_t NewKeyBytes(const store::CollectionView& collection, bson::View document)
   store::Entries entries;
   for (const store::BoundTarget& bound : collection.targets()) {
     if (!bound.live || bound.target.kind == store::TargetKind::kIds) continue;
+    if (bound.function->IsTooCostly(document)) continue;
     const std::optional<size_t> count = CountEntries(*bound.function, document, key, entries);
     bytes += count ? *count * (key.cluster().size() + kUnsharedIdBytes) : store::kMaxEntryBytes;
   }

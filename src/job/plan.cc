@@ -39,13 +39,16 @@ uint64_t EstimateBuild(const store::CollectionView& collection, catalog::JobId j
   index::Keys keys;
   for (const std::string& place : places) {
     short_reads.SetInline(short_reads.is_inline());  // Each place has its own allowance.
-    size_t documents = 0, bson = 0, bytes = 0;
+    size_t documents = 0, bson = 0, bytes = 0, work = 0;
     for (store::Cursor cursor = collection.ScanDocuments({place, ""});
-         cursor.Valid() && documents < kDocumentsEach && bson + bytes < kBytesEach; cursor.Next()) {
+         cursor.Valid() && documents < kDocumentsEach && bson + std::max(bytes, work) < kBytesEach;
+         cursor.Next()) {
       ++documents;
       bson += cursor.value().size();
       for (const index::KeyGenerator& generator : generators) {
-        if (generator.CollationWork(cursor.document()) > index::kMaxCollationWork) continue;
+        const size_t collation = generator.CollationWork(cursor.document());
+        if (collation > index::kMaxCollationWork) continue;
+        work += collation;
         generator.Generate(cursor.document(), keys);
         for (size_t i = 0; i < keys.size(); ++i) bytes += keys[i].size() + cursor.key().size();
       }

@@ -1,4 +1,4 @@
-// How a leader keeps the unique indexes on a majority, since a leader without one holds writes.
+// How a leader keeps the unique indexes on a majority, since a leader without one must borrow it.
 //
 // A majority had each when it took effect, and an old disk can undo that. So a follower that starts
 // without one asks the leader, and has not caught up until it is answered. If too few of the others

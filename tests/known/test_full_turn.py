@@ -1,0 +1,41 @@
+"""Writes during a turn in place take the room that the turn needs to end."""
+
+import os
+import shutil
+
+from harness import wait_until
+from job_tools import Invoices
+from known_bugs import known_bug
+from migrations.test_migration_in_place import serves
+from migrations.test_service_during_a_turn import await_release
+from own_disk import own_disk
+from pymongo import ReplaceOne
+
+
+def leave_free(member, megabytes):
+    with (member.dir / "filler").open("wb") as filler:
+        size = shutil.disk_usage(member.dir).free - (megabytes << 20)
+        os.posix_fallocate(filler.fileno(), 0, size)
+
+
+@known_bug("KB826", "the buffer of a turn fills the disk, though the collection has not grown")
+def test_a_turn_ends_if_every_document_is_replaced_meanwhile(make_set):
+    members = make_set(3, flags=["--cache-mb", 64], start=False)
+    tight = members.members[2]
+    with own_disk(tight, 480):
+        invoices = Invoices(members.start(), count=600)
+        ids = list(invoices.model)
+
+        def replace_all():
+            for part in range(20):
+                batch = [ReplaceOne({"_id": n}, {"a": os.urandom(100_000)}) for n in ids[part::20]]
+                wait_until(lambda batch=batch: invoices.collection.bulk_write(batch), "a batch")
+
+        replace_all()
+        members.wait_until_caught_up()
+        job = invoices.migrate(2, rate=1)
+        await_release([tight], job)
+        leave_free(tight, 20)  # The filler stands for the earlier writes of a long turn.
+        replace_all()
+        job.limit(0)
+        wait_until(lambda: serves(tight), "it to serve again", timeout=20)
