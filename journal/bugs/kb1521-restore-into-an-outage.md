@@ -13,3 +13,10 @@ in doubt if a setback ends within 5 s after the time, or within the outage that 
 **Test.** `test_a_time_in_an_outage_is_not_where_a_fast_clock_showed_it`.
 
 **Cost.** If clocks were wrongly set back and a restart put them right, the times that the setback spanned are refused for good.
+
+**Just after clocks are put right.** A lower reading of another member's clock is believed only after 2 s, since its message may have been delayed. Meanwhile the set's time was a second
+ahead, and passed for exact. Such entries are now marked late. `MajorityClock.TheTimeIsInDoubtUntilClocksThatWentBackAreBelieved` shows that.
+
+**No fix exists** if clocks that are ahead are put right during an outage that outlasts their error. In one history the clock is 10 s ahead for a write, and is put right while the set is
+down for 11 s. In another, a paused virtual machine resumes after 10 s with a right clock, takes the write and is down for 1 s. Their logs and their clocks from then on are the same, and the
+write is before the time in one and after it in the other. `tests/known/test_unseen_setback.py` keeps the case.

@@ -97,11 +97,11 @@ class Crossings {
     if (unproved_jump_ms_ && std::abs(*unproved_jump_ms_ + step.ms) <= kTwoTicksMs) {
       unproved_jump_ms_.reset();
     }
-    // A fast clock may have shown the time, which then really came between these two entries.
+    // The clock may have been ahead, and the time have really come between these two entries.
     const int64_t outage_ms = step.may_be_outage ? leap_ms_ + step.ms : 0;
     const int64_t since_ms = clock_ms_ + step.ms - time_ms_;
-    in_doubt_ |= !shown_.empty() && !leapt_since_shown_ && since_ms >= 0 &&
-                 since_ms <= std::max(outage_ms, kLongestStepMs);
+    in_doubt_ |=
+        !leapt_since_shown_ && since_ms >= 0 && since_ms <= std::max(outage_ms, kLongestStepMs);
   }
 
   const int64_t time_ms_;

@@ -37,6 +37,7 @@ void MajorityClock::Hear(const MemberId& member, int64_t wall_ms, LocalTime now,
     kept = reading;
   }
   kept.last_wall_ms = wall_ms;
+  kept.fell = reading.offset_ms < kept.offset_ms - kToleranceMs;
   kept.round_trip_ms = round_trip_ms;
   Rank();
 }
@@ -45,14 +46,17 @@ void MajorityClock::Rank() {
   std::vector<int64_t> offsets;
   std::vector<int64_t> heard;
   int64_t round_trip_ms = 0;
+  bool any_fell = false;
   for (const MemberId& voter : others_) {
     if (const auto found = readings_.find(voter); found != readings_.end()) {
       offsets.push_back(found->second.offset_ms);
+      any_fell |= found->second.fell;
       heard.push_back(found->second.last_wall_ms);
       round_trip_ms = std::max(round_trip_ms, found->second.round_trip_ms);
     }
   }
   longest_round_trip_ms_ = round_trip_ms;
+  any_fell_ = any_fell;
   std::ranges::sort(offsets, std::greater());
   std::ranges::sort(heard, std::greater());
   const auto latest = [](const std::vector<int64_t>& all, size_t members, int64_t otherwise) {
@@ -94,7 +98,9 @@ int64_t MajorityClock::StampMillis(int64_t last_ms, int64_t elapsed_ms, LocalTim
 bool MajorityClock::MayBeLate(int64_t stamp_ms, LocalTime now) const {
   const bool delayed =
       stamp_ms < now.wall_ms && now.wall_ms - stamp_ms <= longest_round_trip_ms_ + kToleranceMs;
-  return !known_ || delayed || NowMillis(now) > stamp_ms + kToleranceMs;
+  const int64_t now_ms = NowMillis(now);
+  const bool outdated = any_fell_ && now_ms > now.wall_ms;
+  return !known_ || delayed || outdated || now_ms > stamp_ms + kToleranceMs;
 }
 
 }  // namespace underway::replica

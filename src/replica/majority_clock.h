@@ -45,7 +45,8 @@ class MajorityClock {
   // clock is far behind that stamp, and so is wrong. Then it moves toward NowMillis, at no more
   // than twice the steady clock's pace, since that time may be wrong too.
   int64_t StampMillis(int64_t last_ms, int64_t elapsed_ms, LocalTime now) const;
-  // Whether that stamp may be earlier than the true time, even if all clocks are right.
+  // Whether that stamp may be earlier than the true time, even if all clocks are right,
+  // or the time comes from readings that may be out of date.
   bool MayBeLate(int64_t stamp_ms, LocalTime now) const;
 
  private:
@@ -56,6 +57,7 @@ class MajorityClock {
     int64_t steady_ms = 0;     // When it was taken.
     int64_t last_wall_ms = 0;  // What the member said last, which may be a later reading.
     int64_t round_trip_ms = 0;
+    bool fell = false;  // That was far lower: it was delayed, or the clock has gone back.
   };
 
   void Rank();
@@ -64,6 +66,7 @@ class MajorityClock {
   std::vector<MemberId> others_;
   std::map<MemberId, Reading> readings_;
   std::atomic<bool> known_ = false;
+  std::atomic<bool> any_fell_ = false;
   std::atomic<bool> one_is_minority_ = false;
   std::atomic<int64_t> ceiling_ms_ = kNoBound;  // No later time counts as reached.
   std::atomic<int64_t> longest_round_trip_ms_ = 0;

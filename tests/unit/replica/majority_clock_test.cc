@@ -44,6 +44,18 @@ TEST(MajorityClock, StampsPassOverAClockThatIsFarBehindThemAtABoundedPace) {
   EXPECT_EQ(clock.StampMillis(kTrue - kDay - 100, 100, {kTrue, 0}), kTrue - kDay);
 }
 
+TEST(MajorityClock, TheTimeIsInDoubtUntilClocksThatWentBackAreBelieved) {
+  MajorityClock clock;
+  clock.SetVoters({"b", "c"});
+  for (const char* member : {"b", "c"}) clock.Hear(member, kTrue + 9000, {kTrue + 9000, 0});
+  for (const int64_t elapsed_ms : {200, 2200}) {
+    const LocalTime now{kTrue + elapsed_ms, elapsed_ms};
+    for (const char* member : {"b", "c"}) clock.Hear(member, now.wall_ms, now);
+    EXPECT_EQ(clock.MayBeLate(kTrue + 9000, now), elapsed_ms == 200);
+    EXPECT_EQ(clock.NowMillis(now) == now.wall_ms, elapsed_ms != 200);
+  }
+}
+
 TEST(MajorityClock, DelayedMessagesLeaveTheOwnClockInUse) {
   MajorityClock clock;
   clock.SetVoters({"b"});
