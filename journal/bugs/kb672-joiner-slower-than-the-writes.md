@@ -11,4 +11,8 @@ and `member remove` still ran, and had printed nothing. Writes went on. On 0.5.1
 votes. That was undone. Failing once the gap stops shrinking was not tried: it would also fail additions that a burst of writes only delays.
 The fix of KB560 stays, since that bug stopped writes.
 
-**Test.** `tests/known/test_slow_joiner.py`.
+**Since then.** A dead member is removed ahead of a lagging joiner, and the command fails with the reason once the gap has not shrunk for 30 s. Two ways to give the vote were
+weighed by reading, and neither was built. Giving it at once stops writes at the next fault, which was KB560. Slowing the set's writes to the joiner's pace lets one slow machine
+hold up a healthy set, and that member would fall behind again with its vote. It needs the operator's consent, and so a new option.
+
+**Tests.** `test_a_dead_member_is_removed_while_its_replacement_lags`, and `tests/known/test_outpaced_joiner.py` for what is open.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "aggregate/views.h"
+#include "base/set_time.h"
 #include "collation/spec.h"
 #include "command/counters.h"
 #include "command/job_requests.h"
@@ -167,7 +168,7 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
   if (write.may_run_as_job && call.acknowledged()) {
     write.refusal_once_listed = [&call, verb] {
       return RefusalOfLateJob(call,
-                              {call.request().Namespace(), verb == Verb::kDelete, WallMillis()});
+                              {call.request().Namespace(), verb == Verb::kDelete, SetMillis()});
     };
   }
   if (request.txn_number) {

@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/fair_shares.h"
 #include "base/operation.h"
+#include "base/set_time.h"
 #include "base/types.h"
 #include "bson/value.h"
 #include "catalog/catalog.h"
@@ -84,7 +85,7 @@ struct Request {
   std::vector<Statement> statements;
   bool ordered = true;
   bson::View let;
-  int64_t now_millis = WallMillis();  // $$NOW.
+  int64_t now_millis = SetMillis();  // $$NOW.
   std::optional<Retry> retry;
   Sharing sharing = Sharing::kImpossible;
   ClientId client = 0;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/logging.h"
+#include "base/set_time.h"
 #include "bson/builder.h"
 #include "bson/key.h"
 #include "write/services.h"
@@ -254,7 +255,7 @@ void StatementJob::Step() {
     next.resumes_in_vain = 0;
   }
   if (error || (merge_ ? next.merge->IsDone() : walk_->EndsAfter(visited))) {
-    next.finished_ms = WallMillis();
+    next.finished_ms = SetMillis();
     next.error = std::move(error);
   }
   if (next.id == 0 && next.finished_ms) {

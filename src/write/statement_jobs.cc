@@ -4,6 +4,7 @@
 
 #include "base/coding.h"
 #include "base/logging.h"
+#include "base/set_time.h"
 #include "bson/builder.h"
 #include "write/services.h"
 #include "write/statement_job.h"
@@ -59,7 +60,7 @@ void StatementJobs::Start(Term term, catalog::CollectionId collection, const Req
                         .ns = request.ns,
                         .collection = collection,
                         .digest = StatementDigest(statement, request.let),
-                        .started_ms = WallMillis(),
+                        .started_ms = SetMillis(),
                         .docs_per_second = request.docs_per_second},
       request.caller);
   Run(job, client, std::move(done));
@@ -73,7 +74,7 @@ void StatementJobs::StartMerge(Term term, const catalog::Collection& target,
       .collection = target.id,
       .digest = Checksum(definition.merge.stages.bytes(), Checksum(definition.merge.from)),
       .merge = MergeProgress(),
-      .started_ms = WallMillis()};
+      .started_ms = SetMillis()};
   Run(std::make_shared<StatementJob>(services_, term, std::move(definition), std::move(progress),
                                      std::move(caller), TakeMergeTurn(term, target.ns)),
       client, std::move(done));

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/coding.h"
+#include "base/set_time.h"
 #include "bson/record.h"
 #include "collation/spec.h"
 #include "replica/replica.h"
@@ -195,7 +196,7 @@ void StageStart(Draft& draft, const StatementDefinition& definition, StatementPr
 
 void StageAtomic(Draft& draft, StatementProgress progress, size_t kept) {
   progress.atomic = true;
-  progress.finished_ms = WallMillis();
+  progress.finished_ms = SetMillis();
   StageNew(draft, progress, kept);
 }
 
