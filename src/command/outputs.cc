@@ -361,7 +361,7 @@ void Outputs::RunAsJob(Call& call) {
   }
   write::StatementTurns& open = member_.writer().statement_turns();
   const ListingFence::OpenRequest request{
-      .ns = task->into, .started_ms = WallMillis(), .merges = true};
+      .ns = task->into, .started_ms = SetMillis(), .merges = true};
   const std::shared_ptr<const void> listed(
       nullptr, [&open, number = open.List(request)](const void*) { open.Unlist(number); });
   if (const auto refusal = call.acknowledged() ? RefusalOfLateJob(call, request) : std::nullopt) {
