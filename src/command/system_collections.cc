@@ -58,7 +58,8 @@ std::unique_ptr<query::Stream> QueryOver(std::unique_ptr<query::Stream> document
 std::span<const std::string_view> DumpedSystemCollections(Call& call) {
   static constexpr std::string_view kNames[] = {"system.users", "system.version"};
   const bool has_users = !call.snapshot()->catalog().users.empty();
-  if (has_users && call.Allows(auth::Level::kBackup, auth::kAdminDatabase)) return kNames;
+  // Even if it may not read them: its dump then fails, and does not lack the users in silence.
+  if (has_users && call.Allows(auth::Level::kRead, auth::kAdminDatabase)) return kNames;
   return {};
 }
 

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from bson import Binary, Decimal128, Int64
-from harness import TIMEOUT
+from harness import BINARY, TIMEOUT
 from known_bugs import known_bug
 from locked_set import make_locked_set, root_uri
 from nemesis import Network
@@ -204,8 +204,51 @@ def test_dump_and_restore_keep_users_and_formats(members, tmp_path):
         assert members.client.admin.list_collection_names() == []
 
 
-@known_bug("KB725", "a dump by a user who may not read the users succeeds without them")
+def test_a_restore_of_a_dump_with_no_users_replaces_the_users(members, tmp_path):
+    shop = members.client.shop
+    shop.c.insert_one({})
+    for place in (("--dir", tmp_path / "dump" / "shop"), (f"--archive={tmp_path}/archive",)):
+        target = ("--out", tmp_path / "dump") if place[0] == "--dir" else place
+        members.client.other.command("createUser", f"kept{len(place)}", pwd="first", roles=[])
+        one_database = ("--uri", members.full_uri, "--db=shop")
+        run("mongodump", *one_database, "--dumpDbUsersAndRoles", *target)
+        shop.command("createUser", "later", pwd="second", roles=[])
+        run("mongorestore", *one_database, "--restoreDbUsersAndRoles", "--drop", *place)
+        assert shop.command("usersInfo")["users"] == []
+    assert len(members.client.other.command("usersInfo")["users"]) == 2
+
+
+def test_the_manuals_restore_keeps_indexes_and_invalid_documents(make_set, tmp_path):
+    source, target = make_set(1), make_set(1)
+    source.client.shop.c.insert_one({})
+    source.client.shop.c.create_index("number", unique=True)
+    source.client.shop.command("collMod", "c", validator={"number": 1})
+    source.client.shop.command("createUser", "clerk", pwd="first", roles=["read"])
+    run("mongodump", "--uri", source.uri, "--out", tmp_path / "dump")
+    restore = ("mongorestore", "--uri", target.uri, "--stopOnError", tmp_path / "dump")
+    run(*restore, "--bypassDocumentValidation", "--nsExclude=admin.system.*")
+    assert target.client.shop.c.count_documents({}) == 1
+    assert "number_1" in target.client.shop.c.index_information()
+    assert not target.client.shop.command("usersInfo")["users"]
+    run(*restore, "--nsInclude=admin.system.*")
+    assert target.client.shop.command("usersInfo")["users"]
+
+
+@known_bug("KB725", "mongodump passes over config and local by itself")
+def test_a_dump_has_an_old_collection_of_config_or_fails(make_set, older, tmp_path):
+    members = make_set(1, start=False)
+    [member] = members.members
+    member.binary = older
+    members.start().client.config.settings2.insert_one({})
+    member.stop()
+    member.binary = BINARY
+    command = ("mongodump", "--uri", members.start().uri, "--out", tmp_path / "dump")
+    dump = subprocess.run(command, timeout=TIMEOUT)
+    assert dump.returncode != 0 or (tmp_path / "dump" / "config" / "settings2.bson").exists()
+
+
 def test_a_dump_has_the_users_or_fails(make_set, tmp_path):
+    """KB725"""
     members = make_locked_set(make_set, tmp_path, 1)
     members.client.admin.command("createUser", "reader", pwd="first", roles=["readAnyDatabase"])
     uri = "mongodb://reader:first@" + root_uri(members).partition("@")[2]

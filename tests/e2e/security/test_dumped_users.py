@@ -104,7 +104,7 @@ def test_only_an_administrator_of_everything_reads_or_restores_users(shared_set,
     with refused(13):
         restore(writer, [dumped("admin", "more", "two", "root")], db="")
     named = {"name": "system.users"}
-    assert not list(writer.admin.list_collections(filter=named))
+    assert list(writer.admin.list_collections(filter=named))  # So that its dump fails. KB725
     assert list(db.client.admin.list_collections(filter=named))
     with refused(naming="usersInfo"):
         db.client.admin.system.users.delete_many({})
