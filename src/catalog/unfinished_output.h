@@ -19,6 +19,9 @@ struct UnfinishedOutput {
 
   Term term = 0;
   CollectionId id = 0;
+  // The checksum of the namespace that it is to replace, if a write block leaves that one out.
+  // Then so it does this one. See Scope::Covers.
+  std::optional<uint64_t> destination;
 };
 
 }  // namespace underway::catalog

@@ -1,14 +1,29 @@
 #include "catalog/write_block.h"
 
+#include <algorithm>
+
+#include "base/coding.h"
 #include "base/error.h"
 #include "bson/json.h"
+#include "catalog/unfinished_output.h"
 
 namespace underway::catalog {
+
+namespace {
+
+bool IsOutputTo(const decltype(Scope::except)& names, std::string_view ns) {
+  const auto output = UnfinishedOutput::Parse(ns.substr(ns.find('.') + 1));
+  return output && output->destination && std::ranges::any_of(names, [&](const std::string& name) {
+           return Checksum(name) == output->destination;
+         });
+}
+
+}  // namespace
 
 bool Scope::Covers(std::string_view ns) const {
   const std::string_view db = ns.substr(0, ns.find('.'));
   return db != "admin" && db != "config" && db != "local" && (database.empty() || db == database) &&
-         !except.contains(db) && !except.contains(ns);
+         !except.contains(db) && !except.contains(ns) && !IsOutputTo(except, ns);
 }
 
 void CheckWhere(bson::View where) {

@@ -1,5 +1,6 @@
 #include "command/output_writer.h"
 
+#include <algorithm>
 #include <future>
 
 #include "base/coding.h"
@@ -89,8 +90,13 @@ std::string OutputWriter::CreateUnfinished(const catalog::CreateCollection& like
   const auto choose = [like, ns, term = term_, caller = caller_](const catalog::Catalog& catalog) {
     catalog::CreateCollection create = like;
     create.output_owner = OutputOwner(term);
-    create.ns = fmt::format("{}.{}", DatabaseOf(like.ns),
-                            catalog::UnfinishedOutput{term, catalog.next_id}.Name());
+    catalog::UnfinishedOutput output{term, catalog.next_id};
+    const auto leaves_it_out = [&](const auto& block) {
+      return block.second.scope.except.contains(like.ns);
+    };
+    if (std::ranges::any_of(catalog.write_blocks, leaves_it_out))
+      output.destination = Checksum(like.ns);
+    create.ns = fmt::format("{}.{}", DatabaseOf(like.ns), output.Name());
     CheckAllowed(catalog, create, caller.get());
     if (catalog.Find(create.ns) != nullptr)
       Fail(Code::kNamespaceExists, "$out needs the name {}", create.ns);

@@ -4,7 +4,9 @@ import threading
 
 import pytest
 from harness import TIMEOUT
+from mirror_tools import BLOCKED
 from mongodb import MongoSet
+from refusals import refused
 from relay import relay
 
 
@@ -85,3 +87,25 @@ def test_a_view_that_a_killed_run_creates_late_is_still_its_own(make_set, make_m
     target.client.shop.create_collection("late", viewOn="c")
     mirror.finish()
     assert "late" not in target.client.shop.list_collection_names()
+
+
+def test_a_report_may_replace_the_targets_own_collection(make_set, make_mirror):
+    """KB1536"""
+    old, new = make_set(1, name="old"), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
+    shop = new.client.shop
+    shop.visits.insert_one({})
+    shop.summary.create_index("n")
+
+    def report(number):
+        shop.visits.aggregate([{"$set": {"n": number}}, {"$out": "summary"}])
+        assert shop.summary.find_one()["n"] == number
+
+    for number, ends in enumerate([(old, new), (new, old)]):
+        mirror = make_mirror(*ends).start().following()
+        report(number)
+        mirror.finish()
+    report(2)
+    with refused(BLOCKED):
+        shop.visits.aggregate([{"$out": "c"}])
+    assert old.client.shop.list_collection_names() == ["c"]
