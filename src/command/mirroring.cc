@@ -129,8 +129,8 @@ void ListWriteBlocks(Call& call) {
   ReplyWithList(call, call.request().NamespaceOf("$cmd.listWriteBlocks"), std::move(blocks));
 }
 
-// Whether the document in a result is among the data that moves. A result does not name its
-// collection, and a projection may have left out the firm, so it is looked up by its `_id`.
+// Whether the document in a result is among the data that moves. A projection may have left out
+// the firm, and an old result does not name its collection. Those are looked up by their `_id`.
 class MovingData {
  public:
   MovingData(Call& call, catalog::Scope scope) : call_(call), scope_(std::move(scope)) {
@@ -140,8 +140,9 @@ class MovingData {
     }
   }
 
-  bool Has(bson::View image) const {
+  bool Has(bson::View image, std::string_view ns) const {
     if (scope_ == catalog::Scope()) return true;
+    if (!ns.empty() && (!scope_.Covers(ns) || scope_.where.empty())) return scope_.Covers(ns);
     if (!scope_.where.empty()) {
       const std::string_view path = scope_.where.view().front().name;
       if (!image[path.substr(0, path.find('.'))].missing()) return where_.Matches(image);
@@ -150,6 +151,7 @@ class MovingData {
     store::Record record;
     for (const store::CollectionView& collection : collections_) {
       call_.op().Tick();
+      if (!ns.empty() && collection.definition().ns != ns) continue;
       const std::string key = bson::Key(image["_id"]);
       if (collection.FindById(key, record) && where_.Matches(record.document())) return true;
     }
@@ -180,7 +182,7 @@ void ExportWriteResults(Call& call) {
     const std::string_view part = write::ExportedPart(cursor.key(), cursor.value());
     if (part.empty()) continue;
     const std::string record =
-        write::WithholdImages(part, [&](bson::View image) { return moving.Has(image); });
+        write::WithholdImages(part, std::bind_front(&MovingData::Has, &moving));
     // A large record travels alone.
     if (!std::exchange(is_first, false) && reply.size() + record.size() > kResultsBatchBytes) break;
     reply.PushOpen().Add("key", bson::Binary{cursor.key()}).Add("record", bson::Binary{record});

@@ -22,7 +22,16 @@ constexpr size_t kDigestedPerTick = 16 << 10;
 
 constexpr Code kWithheld{217};  // MongoDB's IncompleteTransactionHistory.
 
-enum Flag : uint8_t { kMatched = 1, kModified = 2, kUpserted = 4, kImage = 8, kError = 16 };
+enum Flag : uint8_t {
+  kMatched = 1,
+  kModified = 2,
+  kUpserted = 4,
+  kImage = 8,
+  kError = 16,
+  kNamespace = 32,  // Of the image. From kSetVersion8 on.
+};
+
+bool NamesImages(const Draft& draft) { return draft.basis().set_version >= kSetVersion8; }
 
 struct Header {
   int64_t txn_number;
@@ -76,17 +85,19 @@ uint32_t ChecksumOf(const Request& request, Digest digest, size_t first, size_t 
 }
 
 // A retryable statement touches one document at most, so its counts are flags.
-void PutResult(std::string& out, const StatementResult& result) {
+void PutResult(std::string& out, const StatementResult& result, std::string_view ns) {
+  const bool named = result.image && !ns.empty();
   const bson::Value id = result.upserted_id;
   PutFixed<uint8_t>(out, (result.matched != 0 ? kMatched : 0) |
                              (result.modified != 0 ? kModified : 0) |
                              (id.missing() ? 0 : kUpserted) | (result.image ? kImage : 0) |
-                             (result.error ? kError : 0));
+                             (result.error ? kError : 0) | (named ? kNamespace : 0));
   if (!id.missing()) {
     PutFixed(out, id.type());
     PutBytes(out, id.bytes());
   }
   if (result.image) PutBytes(out, result.image->bytes());
+  if (named) PutBytes(out, ns);
   if (result.error) {
     PutFixed(out, result.error->code());
     PutBytes(out, result.error->what());
@@ -94,17 +105,23 @@ void PutResult(std::string& out, const StatementResult& result) {
   }
 }
 
-StatementResult GetResult(Reader& in) {
+StatementResult GetResult(Reader& in, std::string_view& ns) {
   const auto flags = in.Fixed<uint8_t>();
   StatementResult result{.matched = (flags & kMatched) != 0, .modified = (flags & kModified) != 0};
   if ((flags & kUpserted) != 0) {
     result.upserted_id = bson::OwnedValue{in.Fixed<bson::Type>(), std::string(in.Bytes())};
   }
   if ((flags & kImage) != 0) result.image = bson::Document(std::string(in.Bytes()));
+  ns = (flags & kNamespace) != 0 ? in.Bytes() : std::string_view();
   if ((flags & kError) != 0) {
     result.error = Error{in.Fixed<Code>(), std::string(in.Bytes()), std::string(in.Bytes())};
   }
   return result;
+}
+
+StatementResult GetResult(Reader& in) {
+  std::string_view ns;
+  return GetResult(in, ns);
 }
 
 bool IsRecordKey(std::string_view key) {
@@ -151,9 +168,10 @@ std::optional<Record> Find(Draft& draft, const Retry& retry, size_t first) {
 }
 
 void Stage(Draft& draft, const Retry& retry, size_t first, std::optional<uint32_t> checksum,
-           std::span<const StatementResult> results) {
+           std::span<const StatementResult> results, std::string_view ns = {}) {
+  if (!NamesImages(draft)) ns = {};
   std::string record = Encode({retry.txn_number, draft.basis().snapshot->position(), checksum});
-  for (const StatementResult& result : results) PutResult(record, result);
+  for (const StatementResult& result : results) PutResult(record, result, ns);
   draft.StageSession(RecordKey(retry, first), std::move(record));
 }
 
@@ -221,7 +239,8 @@ std::optional<std::vector<StatementResult>> Recall(Draft& draft, const Request& 
 
 void Remember(Draft& draft, const Request& request, Digest digest, size_t first,
               std::span<const StatementResult> results) {
-  Stage(draft, *request.retry, first, ChecksumOf(request, digest, first, results.size()), results);
+  Stage(draft, *request.retry, first, ChecksumOf(request, digest, first, results.size()), results,
+        request.ns);
 }
 
 // Such a record committed before the caller's user was made, so the snapshot has it.
@@ -278,18 +297,18 @@ std::string_view ExportedPart(std::string_view key, std::string_view record) {
   return record.substr(0, size);
 }
 
-std::string WithholdImages(std::string_view part,
-                           const std::function<bool(bson::View)>& may_leave) {
+std::string WithholdImages(std::string_view part, const MayLeave& may_leave) {
   Reader in(part);
   GetHeader(in);
   std::string kept(part.substr(0, part.size() - in.rest().size()));
   while (!in.done()) {
-    StatementResult result = GetResult(in);
-    if (result.image && !may_leave(*result.image)) {
+    std::string_view ns;
+    StatementResult result = GetResult(in, ns);
+    if (result.image && !may_leave(*result.image, ns)) {
       result = {.error =
                     Error(kWithheld, "this write has run, but its result stayed in the old set")};
     }
-    PutResult(kept, result);
+    PutResult(kept, result, ns);
   }
   return kept;
 }
@@ -310,7 +329,12 @@ void StageImported(Draft& draft, const std::string& key, std::string_view record
     if (own_number >= header.txn_number && !superseded) return;
   }
   header.written_after = draft.basis().snapshot->position();
-  draft.StageSession(key, Encode(header).append(in.rest()));
+  std::string stored = Encode(header);
+  for (std::string_view ns; !in.done();) {
+    const StatementResult result = GetResult(in, ns);
+    PutResult(stored, result, NamesImages(draft) ? ns : std::string_view());
+  }
+  draft.StageSession(key, std::move(stored));
 }
 
 std::string MakeRecord(Position position, std::string_view body) {

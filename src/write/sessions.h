@@ -64,7 +64,9 @@ Error UsedNumberError(const Retry& transaction);
 std::string_view ExportedPart(std::string_view key, std::string_view record);
 // Such a part, with an error in place of each result whose document may not leave the set. A retry
 // then fails, and still does not run again.
-std::string WithholdImages(std::string_view part, const std::function<bool(bson::View)>& may_leave);
+// Before set version 8, `ns` is empty.
+using MayLeave = std::function<bool(bson::View image, std::string_view ns)>;
+std::string WithholdImages(std::string_view part, const MayLeave& may_leave);
 // Stages such a part, unless the session has come as far here. Throws if it is malformed.
 void StageImported(Draft& draft, const std::string& key, std::string_view record);
 

@@ -62,3 +62,19 @@ def test_the_largest_result_moves_beside_others(make_set, make_mirror):
         increment(old.client.shop.c, key, key + 1)
     make_mirror(old, new, *WHERE).start().following().finish()
     assert increment(new.client.shop.c, 1, 2)["n"] == 0
+
+
+@pytest.mark.parametrize("where", [(), WHERE], ids=["db", "firm"])
+def test_a_result_of_another_database_with_an_equal_id_stays_behind(make_set, make_mirror, where):
+    """KB1275"""
+    old, new = make_set(1, name="old"), make_set(1, name="new")
+    old.client.shop.c.insert_one({"_id": 1, "firm": 42})
+    old.client.payroll.c.insert_many(
+        [{"_id": 1, "iban": "SECRET"}, {"_id": 2, "iban": "SECRET", "firm": 42}]
+    )
+    first = increment(old.client.shop.c, 1, 3)
+    for key in (1, 2):
+        increment(old.client.payroll.c, key, key)
+    make_mirror(old, new, "--db", "shop", *where).start().following().finish()
+    assert "SECRET" not in str(new.client.admin.command("exportWriteResults"))
+    assert increment(new.client.shop.c, 1, 3) == first
