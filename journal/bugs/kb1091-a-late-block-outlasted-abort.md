@@ -7,5 +7,10 @@ If `run` died and its block arrived after the finish had failed, nothing lifted 
 **Fix.** On Underway a block now replaces a reservation, so a late one fails. On MongoDB the request is recorded first, so `abort` knows the late block for its
 own and lifts it.
 
-**Test.** `test_a_block_that_arrives_after_its_finish_has_failed_is_void` in `mirrors/test_one_writer.py`. See [who owns the
+The record now names the request's connection. While it may still arrive, `run` keeps looking and lifts it, and `abort` says so. See [late requests](../design/late-requests-to-mongodb.md).
+
+**What remains.** With no process alive, the late block stays until the next command. No fix exists on MongoDB's side: the command takes no condition, no session number and no deadline that
+counts from its sending, and a client cannot close another's connection. `tests/known/test_mongodbs_block.py` shows it.
+
+**Test.** `test_run_lifts_a_block_that_reached_mongodb_late` and `test_a_block_that_arrives_after_its_finish_has_failed_is_void` in `mirrors/test_one_writer.py`. See [who owns the
 data](../design/who-owns-mirrored-data.md).

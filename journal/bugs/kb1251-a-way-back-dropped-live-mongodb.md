@@ -11,6 +11,8 @@ MongoDB's writes take no condition, so a batch that was already on its way at th
 If the hold still stands then, an application's write to those documents waits for the commit, and comes last. One statement's error aborts a transaction, so such a batch is halved until it is alone.
 That costs a way back to MongoDB one more round trip for each batch.
 
-**What remains.** A drop or a change of an index cannot be in a transaction, so one that is on its way at the lift still lands. `tests/known/test_mongodbs_block.py` shows it.
+A drop cannot be in a transaction. So the collection is first renamed aside, and the look comes between that and its drop. If the hold has gone, it is renamed back. See [late requests](../design/late-requests-to-mongodb.md).
 
-**Test.** `test_a_way_back_stops_once_the_old_set_takes_writes` and `test_a_way_backs_late_write_overwrites_none_of_live_mongodb` in `mirrors/test_giving_up.py`. See [who owns the data](../design/who-owns-mirrored-data.md).
+**What remains.** A change of an index, an option, a view or a user that is on its way at a lift by hand still lands. It loses no document, and the manual says to stop `run` first.
+
+**Test.** `test_a_way_back_stops_once_the_old_set_takes_writes` and `test_a_way_backs_late_write_overwrites_none_of_live_mongodb` in `mirrors/test_giving_up.py`, and `test_a_way_backs_late_drop_leaves_live_mongodb_alone` in `mirrors/test_late_requests.py`. See [who owns the data](../design/who-owns-mirrored-data.md).

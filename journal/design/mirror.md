@@ -19,7 +19,7 @@ The mirror replays nothing. A change event only says which `_id` or collection t
 | A deposed copier | All copiers use the same nine sessions, each with greater transaction numbers, so both servers refuse the older one. Underway's block also has a pass, which covers changes of the catalog | A transaction around each batch would do it on MongoDB, at a cost to every write |
 | Write blocks | Part of the catalog. A change puts each covered collection at a new address, which writers already treat as a redefinition | A check at dispatch lets through writes that were in flight |
 
-On MongoDB only a check just before it guards a deposed copier's change of the catalog, and the sessions' fence lapses with the sessions, 30 minutes after the last use.
+On MongoDB that fence lapses with the sessions, 30 minutes after the last use, and covers no change of the catalog. Release 0.6.1 added the transactions, and [more](late-requests-to-mongodb.md).
 
 ## Following MongoDB
 

@@ -108,8 +108,9 @@ struct ConsentOptions : ScopeOptions {
     command
         .add_option("--accept", consents, "Go on in spite of this risk, which an obstacle names")
         ->delimiter(',')
-        ->check(CLI::IsMember({mirror::kBlockingOthers, mirror::kOpeningOthers,
-                               mirror::kUnblockedUsers, mirror::kUnknownBlock, mirror::kLateLift}));
+        ->check(
+            CLI::IsMember({mirror::kBlockingOthers, mirror::kOpeningOthers, mirror::kUnblockedUsers,
+                           mirror::kUnknownBlock, mirror::kLateLift, mirror::kLateChange}));
   }
 
   mirror::Consents consents;

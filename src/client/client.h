@@ -67,6 +67,10 @@ class Client {
   void OnConnect(std::function<void()> check) { on_connect_ = std::move(check); }
   // One attempt on one member, whatever its role.
   bson::Document RunOn(const std::string& address, std::string_view database, bson::View command);
+  // One attempt on the open connection to a leader, in the session with this UUID. Sets
+  // `answered` if there is a reply, even one with an error.
+  bson::Document SendOnce(const std::string& leader, std::string_view uuid,
+                          std::string_view database, bson::View command, bool& answered);
 
   // Each runs a command that opens a cursor, and visits all of its documents.
   void ForEach(std::string_view database, bson::View command, const Visit& visit);

@@ -7,6 +7,8 @@
 #include "collation/spec.h"
 #include "mirror/cutover.h"
 #include "mirror/departure.h"
+#include "mirror/holds.h"
+#include "mirror/late_changes.h"
 #include "mirror/schema.h"
 #include "mirror/users.h"
 #include "mirror/witness.h"
@@ -70,9 +72,28 @@ void DeleteCopy(Link& target, const Control& control, const Contents& contents) 
     copies.insert(CurrentUuid(target.set(), listing, pair.target_uuid));
   for (const auto& [name, listed] : listing) {
     if (copies.contains(listed.uuid) || (listed.is_view && IsOwnView(contents, name)))
-      target.Drop(Namespace::Parse(name));
+      DropCopy(target, name, listed);
   }
   DropUsers(target, contents.users);
+}
+
+// The collections that a firm's move has made stay, and other firms may come to rely on their
+// indexes. Returns what to tell the operator of those that it could not make unique.
+std::string EnforceIndexes(Link* source, Link& target, const Contents& contents) {
+  std::vector<std::string> left;
+  for (const Pair& pair : contents.pairs) {
+    if (pair.shared) continue;
+    const Namespace ns = Namespace::Parse(pair.ns);
+    try {
+      if (source == nullptr) Fail(Code::kHostUnreachable, "the source is absent");
+      MatchIndexes(*source, target, ns, pair.target_uuid, {.enforce = true, .only_add = true});
+    } catch (const Error&) {
+      left.push_back(pair.ns);
+    }
+  }
+  if (left.empty()) return "";
+  return fmt::format(" The indexes that the move has made in {} may not be unique.",
+                     fmt::join(left, ", "));
 }
 
 // No `run` can resume it after this.
@@ -96,8 +117,8 @@ void HandBack(Link& target, const Control& control, WriteBlock departure) {
   if (!is_own) LiftBlock(target, control.TargetBlock());
 }
 
-// Forgets an aborted mirror, and says what became of the copy.
-std::string_view Discard(Link& target, const Control& aborted, bool deletes) {
+// Forgets an aborted mirror, and says what became of the copy. `source` may be null.
+std::string Discard(Link* source, Link& target, const Control& aborted, bool deletes) {
   const std::string& id = aborted.id;
   Control control = BeginDiscard(target, aborted);
   if (control.returns && !control.departure) control.departure = control.TargetBlock();
@@ -118,15 +139,18 @@ std::string_view Discard(Link& target, const Control& aborted, bool deletes) {
     // For `remove`, or the next way back.
     if (control.departure) SaveRecord(owner, control.departure->name, contents);
   }
+  const std::string remark =
+      deletes && !control.scope.where.empty() ? EnforceIndexes(source, owner, contents) : "";
   if (control.departure) {
     HandBack(target, control, *control.departure);
   } else if (control.guarded()) {
     LiftBlock(target, control.TargetBlock());
   }
   Forget(target, id);
-  if (deletes && !control.returns) return "The target's copy is deleted.";
-  return control.departure ? "The target keeps its old copy, and still refuses writes to it."
-                           : "The target keeps its copy, and takes writes to it.";
+  if (deletes && !control.returns) return "The target's copy is deleted." + remark;
+  return control.departure
+             ? "The target keeps its old copy, and still refuses writes to it." + remark
+             : "The target keeps its copy, and takes writes to it.";
 }
 
 bool HasLostChanges(Link& source, Link& target, const Control& control) try {
@@ -211,12 +235,22 @@ std::string Abort(const std::function<Set()>& connect_source, Link& target,
                  source ? "--from is another set" : trouble);
     }
   }
+  if (reached && holds::AwaitsBlock(*source, [&](auto& name) { return control.HasNamed(name); })) {
+    outcome += " A request to block its writes may still arrive. If it does, run " +
+               std::string(options.discard || options.forget
+                               ? "{setUserWriteBlockMode: 1, global: false} there."
+                               : "this again.");
+  }
+  if (const auto late = SweepLateChanges(target).pending; late && options.forget)
+    outcome += fmt::format(" The mirror's {} may still reach the target.", *late);
   if (!options.discard && !options.forget) {
     return "Aborted. " + outcome +
            " The target keeps its copy, for `mirror run` to resume or --discard to give up.";
   }
   if (control.is_of_0_6_0() && has_source()) RecallDeparture(*source, target, control);
-  return fmt::format("Aborted. {} {}", outcome, Discard(target, control, options.discard));
+  const bool reads_source = options.discard && !control.scope.where.empty() && has_source();
+  return fmt::format("Aborted. {} {}", outcome,
+                     Discard(reads_source ? &*source : nullptr, target, control, options.discard));
 }
 
 void ForgetLapsed(Link& target, const std::string& id) {

@@ -23,6 +23,9 @@ constexpr size_t kMaxRefusedBytes = 12 << 20;  // Of one collection: about 100,0
 constexpr size_t kSuspectBytes = 100;
 // With more, a restart copies their collection again.
 constexpr size_t kMaxSavedIds = 500;
+// Of a fleeting collection, and before any counts as one.
+constexpr int64_t kMaxFleetingDocuments = 20'000;
+constexpr int kLeastReplacements = 3;
 // A key's former holder may be written in the same round as the second attempt.
 constexpr int kStrikes = 3;
 // Both leave time for a collection's definitions to be matched.
@@ -35,6 +38,12 @@ std::multimap<std::string, const Ids::value_type*> InCollatedOrder(
   std::multimap<std::string, const Ids::value_type*> sorted;
   for (const Ids::value_type& id : ids) sorted.emplace(collation::Key(id.second, collator), &id);
   return sorted;
+}
+
+bool IsSettled(const Copier::Collection& collection) {
+  return collection.pair.uncopied.empty() && collection.uncompared.empty() && !collection.failure &&
+         std::ranges::all_of(collection.differing,
+                             [](const auto& each) { return each.second.touched; });
 }
 
 }  // namespace
@@ -96,9 +105,12 @@ void Copier::SetPairs(const std::vector<Pair>& pairs) {
   std::map<std::string, Collection> next;
   for (const Pair& pair : pairs) {
     Collection& collection = next[pair.source_uuid] = std::move(collections_[pair.source_uuid]);
-    if (collection.pair.target_uuid != pair.target_uuid) Restart(collection = {pair});
+    collections_.erase(pair.source_uuid);
+    if (collection.pair.target_uuid != pair.target_uuid)
+      Restart(collection = {.pair = pair, .is_recent = comparing_});
     collection.pair.ns = pair.ns;
   }
+  for (const auto& [uuid, gone] : collections_) replacements_ += gone.is_recent ? 1 : 0;
   collections_ = std::move(next);
 }
 
@@ -166,11 +178,12 @@ void Copier::CopyAllAgain(uint64_t time) {
 void Copier::SetComparing(bool on) {
   lister_.reset();
   comparing_ = on;
-  differences_ = 0;
+  differences_ = replacements_ = 0;
   for (auto& [uuid, collection] : collections_) {
     collection.uncompared = on ? Cut(collection.pair) : std::vector<Range>();
     collection.compared = 0;
     collection.touched.clear();
+    collection.is_recent = false;
   }
 }
 
@@ -401,6 +414,28 @@ void Copier::NoteDifference(Collection& collection, bson::Value id) {
   mirror::Add(collection.to_copy, id);
 }
 
+bool Copier::IsFleeting(const Collection& collection) const {
+  return collection.is_recent && replacements_ >= kLeastReplacements &&
+         collection.pair.documents <= kMaxFleetingDocuments;
+}
+
+bool Copier::has_fleeting() const {
+  return std::ranges::any_of(collections_,
+                             [&](const auto& each) { return IsFleeting(each.second); });
+}
+
+bool Copier::copying_lasting() const {
+  return std::ranges::any_of(collections_, [&](const auto& each) {
+    return !each.second.pair.uncopied.empty() && !IsFleeting(each.second);
+  });
+}
+
+bool Copier::lasting_settled() const {
+  return std::ranges::all_of(collections_, [&](const auto& each) {
+    return IsSettled(each.second) || IsFleeting(each.second);
+  });
+}
+
 bool Copier::copying() const {
   return std::ranges::any_of(collections_,
                              [](const auto& each) { return !each.second.pair.uncopied.empty(); });
@@ -413,10 +448,7 @@ bool Copier::scanning() const {
 }
 
 bool Copier::settled() const {
-  const auto is_touched = [](const auto& each) { return each.second.touched; };
-  return !scanning() && !has_failure() && std::ranges::all_of(collections_, [&](const auto& each) {
-    return std::ranges::all_of(each.second.differing, is_touched);
-  });
+  return std::ranges::all_of(collections_, [](const auto& each) { return IsSettled(each.second); });
 }
 
 bool Copier::has_suspects() const {

@@ -52,7 +52,8 @@ class Copier {
     std::map<std::string, Suspect> differing;  // By collation::Key.
     // With too many refusals to list, it is copied again once the changes have passed this time.
     uint64_t overflowed_at = 0;
-    int overflows = 0;  // Since it was last whole.
+    int overflows = 0;       // Since it was last whole.
+    bool is_recent = false;  // It has appeared during the comparison.
     std::optional<Failure> failure;
     int index_failures = 0;  // In a row. They and the next are the Indexer's.
     Deadline index_at;
@@ -82,6 +83,14 @@ class Copier {
   // If it throws, the next round does its work again. One collection's failure leaves only that
   // one's work to do, and it throws Halt once that has lasted.
   void Round();
+
+  // Whether the pause may take this one as it finds it. A program that keeps replacing a small
+  // collection would otherwise hold a finish up for good, and only the block stops that program.
+  bool IsFleeting(const Collection& collection) const;
+  bool has_fleeting() const;
+  // Like copying and settled, but they overlook fleeting collections.
+  bool copying_lasting() const;
+  bool lasting_settled() const;
 
   bool copying() const;
   // Whether a round has work even if nothing changes.
@@ -132,6 +141,7 @@ class Copier {
   uint64_t time_;                   // Of the last change.
   uint64_t passed_ = 0;             // See Changes.
   bool comparing_ = false;
+  int replacements_ = 0;  // Of collections that had appeared during the comparison.
   int64_t differences_ = 0;
   std::string first_difference_;
   std::mutex mutex_;  // Among workers, for what they report.

@@ -6,6 +6,7 @@
 #include "bson/fields.h"
 #include "mirror/departure.h"
 #include "mirror/holds.h"
+#include "mirror/late_changes.h"
 #include "mirror/schema.h"
 
 namespace underway::mirror {
@@ -145,6 +146,7 @@ std::optional<Clock::duration> Finish(Link& source, Link& target, const FinishOp
   const std::string id = control.id;
   if (options.consents.contains(kLateLift) && holds::HasUnansweredLift(source))
     holds::ForgetUnansweredLifts(source);
+  if (options.consents.contains(kLateChange)) ForgetLateChanges(target);
   control = Update(target, id, [&](Control& now) {
     now.consents.insert(options.consents.begin(), options.consents.end());
     return !options.consents.empty();
@@ -201,6 +203,7 @@ bool ReleaseSource(Link& source, Link& target, const std::string& id) {
     return name != now.PauseName() || !(now.stage == Stage::kStopping || now.passed());
   };
   holds::CallOff(source, unwanted);
+  const bool awaits_block = holds::AwaitsBlock(source, unwanted);  // Then `run` keeps looking.
   const bool is_its_source = control.source_id == source.set().id;
   if (control.nameless_block && is_its_source && !source.set().is_underway)
     holds::Adopt(source, control.SourceBlock(kSealed), /*in_its_place=*/true);
@@ -212,7 +215,8 @@ bool ReleaseSource(Link& source, Link& target, const std::string& id) {
       raced |= !LiftBlock(source, block);
     }
   }
-  if (!is_its_source || control.stage == Stage::kStopping || control.passed()) return true;
+  if (!is_its_source || awaits_block || control.stage == Stage::kStopping || control.passed())
+    return true;
   Update(target, id, [&](Control& now) {
     now.nameless_block = false;
     return std::exchange(now.released, control.pauses) < control.pauses;

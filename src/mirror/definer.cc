@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mirror/late_changes.h"
 #include "mirror/users.h"
 
 namespace underway::mirror {
@@ -28,8 +29,8 @@ Listing Definer::ListOriginals(bool in_pause) {
   return originals;
 }
 
-// MongoDB cannot fence a change of the catalog, so what an earlier process had asked it to create
-// may still appear.
+// What an earlier process had asked MongoDB to create may still appear, even if no record says so:
+// release 0.6.0 kept none.
 std::set<std::string> Definer::NamesInDoubt() {
   if (target_.set().is_underway) return {};
   std::set<std::string> names = contents_.names;
@@ -37,10 +38,21 @@ std::set<std::string> Definer::NamesInDoubt() {
   return names;
 }
 
+bool Definer::RulesOutLateChanges() {
+  const LateChanges late = SweepLateChanges(target_);
+  late_change_ = late.pending;
+  if (late.ended) {
+    Invalidate();
+    indexer_.Invalidate();
+  }
+  return !late.ended && !late.pending;
+}
+
 void Definer::Match(bool in_pause) {
   const Clock::time_point began = Clock::now();
   if (!in_pause) target_.CheckNothingUndone();  // A force breaks no connection.
   if (!in_doubt_) in_doubt_ = NamesInDoubt();
+  if (!in_pause) RulesOutLateChanges();
   const auto save = [this] { SaveContents(); };
   const auto on_move = [this](const std::string& ns) {
     indexer_.NoteMove(ns);
@@ -53,7 +65,8 @@ void Definer::Match(bool in_pause) {
   copier_.SetPairs(matched.pairs);
   may_have_strays_ &= indexer_.running();
   const auto is_free = [&](const std::string& ns) {
-    return !may_have_strays_ && !originals.contains(ns) && !in_doubt_->contains(ns);
+    return !may_have_strays_ && !late_change_ && !in_pause && !originals.contains(ns) &&
+           !in_doubt_->contains(ns);
   };
   if (std::erase_if(contents_.names, is_free) != 0 ||
       !std::ranges::equal(contents_.pairs, copier_.Pairs(), {}, &Pair::target_uuid,
@@ -76,7 +89,7 @@ void Definer::SavePairs() {
 void Definer::SaveContents() {
   Contents next = contents_;
   next.pairs = copier_.Pairs();
-  SaveRecord(target_, control_.id, next);
+  SaveOwnRecord(target_, control_, next);
   contents_.pairs = std::move(next.pairs);
 }
 

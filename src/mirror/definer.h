@@ -31,6 +31,10 @@ class Definer {
   }
   void Match(bool in_pause);
   void SavePairs();
+  // Whether no change that went unanswered can have taken effect since the last call, or still
+  // can. Once one is over, Match and the indexer look at everything again.
+  bool RulesOutLateChanges();
+  const std::optional<std::string>& late_change() const { return late_change_; }
 
   // Whether the last Match left nothing to do.
   bool settled() const { return !may_have_strays_ && !postponed_; }
@@ -52,8 +56,9 @@ class Definer {
   const Display& display_;
   Deadline match_at_;
   std::optional<std::set<std::string>> in_doubt_;
-  std::optional<Listing> committed_;  // The source's last listing.
-  bool may_have_strays_ = false;      // A build makes its collection again if that has just gone.
+  std::optional<std::string> late_change_;  // One that may yet take effect.
+  std::optional<Listing> committed_;        // The source's last listing.
+  bool may_have_strays_ = false;  // A build makes its collection again if that has just gone.
   bool postponed_ = false;
   bool awaits_output_ = false;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "mirror/record_store.h"
+#include "mirror/route.h"
 
 namespace underway::mirror::holds {
 namespace {
@@ -20,6 +21,7 @@ struct Hold {
 struct Request {
   std::string nonce;
   std::optional<WriteBlock> block;  // None for a lift.
+  Route route;
 };
 
 struct Ledger {
@@ -62,6 +64,7 @@ void Fields(Hold& hold, auto&& field) {
 void Fields(Request& request, auto&& field) {
   field("nonce", request.nonce);
   field("block", request.block);
+  field("route", request.route);
 }
 
 void Fields(Ledger& ledger, auto&& field) {
@@ -150,7 +153,7 @@ std::optional<uint64_t> Change(Link& link, const std::optional<WriteBlock>& bloc
   const bson::Document command = builder.Finish();
   std::optional<uint64_t> result;
   link.Retry([&] {
-    const Request request{Hex(RandomBytes(8)), block};
+    const Request request{Hex(RandomBytes(8)), block, NewRoute(link)};
     Verdict verdict{};
     Update(link, [&](Ledger& ledger) {
       verdict = edit(ledger);
@@ -165,10 +168,13 @@ std::optional<uint64_t> Change(Link& link, const std::optional<WriteBlock>& bloc
       if (Hold* hold = block ? ledger.Find(block->name) : nullptr) hold->stood_at = time;
       return true;
     };
+    bool ended = false;
     try {
-      time = client::OperationTime(link.RunOn(link.Leader(), "admin", command));
+      time = client::OperationTime(SendOn(link, request.route, "admin", command, ended));
     } catch (const Error& error) {
-      if (IsAnswer(error)) Update(link, note_answer);
+      // The member may have made the change before it failed with any other error.
+      if (ended && (IsAnswer(error) || error.code() == Code::kHostUnreachable))
+        Update(link, note_answer);
       // MongoDB does not retry this command's own write conflicts.
       if (error.code() != Code::kWriteConflict) throw;
       throw Error(Code::kExceededTimeLimit, error.what());
@@ -213,7 +219,9 @@ bool Lift(Link& link, const WriteBlock& block) {
       return Verdict::kStore;
     }
     hold->stood_at = std::max(hold->stood_at, ledger.now);
-    ledger.ForgetRequestsFor(block.name);
+    std::erase_if(ledger.unanswered, [&](const Request& each) {
+      return each.block && each.block->name == block.name && !IsInFlight(link, each.route);
+    });
     return Verdict::kStoreAndSend;
   });
 }
@@ -254,6 +262,13 @@ void CallOff(Link& link, const std::function<bool(const std::string&)>& unwanted
     }
     ModeIsOnNow(link);
   });
+}
+
+bool AwaitsBlock(Link& link, const std::function<bool(const std::string&)>& unwanted) {
+  return !link.set().is_underway &&
+         std::ranges::any_of(Stored(link, "majority").unanswered, [&](const Request& each) {
+           return each.block && unwanted(each.block->name) && IsInFlight(link, each.route);
+         });
 }
 
 bool HasUnansweredLift(Link& link) {

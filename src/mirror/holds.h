@@ -32,6 +32,9 @@ void Vouch(Link& link, const std::function<bool(const WriteBlock&)>& applies);
 // those with an `unwanted` name. With Underway it does nothing.
 void CallOff(Link& link, const std::function<bool(const std::string&)>& unwanted);
 
+// Whether a request for a block with such a name may yet arrive.
+bool AwaitsBlock(Link& link, const std::function<bool(const std::string&)>& unwanted);
+
 bool HasUnansweredLift(Link& link);
 void ForgetUnansweredLifts(Link& link);
 

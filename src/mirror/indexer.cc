@@ -34,7 +34,7 @@ void Indexer::Poll() {
       continue;
     }
     collection.indexes = IndexState::kMatching;
-    jobs_[uuid] = {collection.pair.ns, RulesOf(collection.pair)};
+    jobs_[uuid] = {collection.pair.ns, collection.pair.target_uuid, RulesOf(collection.pair)};
   }
   if (jobs_.empty()) return;
   std::packaged_task<void(std::stop_token)> task(
@@ -54,7 +54,7 @@ void Indexer::DropStale() {
     Authorize(target, control_);
     collection.indexes = IndexState::kStale;
     if (!DropStaleIndexes(source, target, Namespace::Parse(collection.pair.ns),
-                          RulesOf(collection.pair))) {
+                          collection.pair.target_uuid, RulesOf(collection.pair))) {
       collection.failure->rounds = 0;
     }
   }
@@ -89,7 +89,7 @@ void Indexer::Run(const std::stop_token& stop) {
     if (outage) continue;
     try {
       const int64_t mark = target_.Mark();
-      job.held_expiry = MatchIndexes(source, target, Namespace::Parse(job.ns), job.rules);
+      job.held_expiry = MatchIndexes(source, target, Namespace::Parse(job.ns), job.uuid, job.rules);
       target_.Confirm(mark);
     } catch (const Error& error) {
       job.error = error;
@@ -107,6 +107,12 @@ void Indexer::NoteMove(const std::string& ns) {
   for (auto& [uuid, collection] : copier_.collections()) {
     if (collection.pair.ns == ns) collection.indexes = IndexState::kStale;
   }
+}
+
+bool Indexer::lasting_settled() const {
+  return std::ranges::all_of(copier_.collections(), [&](const auto& each) {
+    return each.second.indexes == IndexState::kMatched || copier_.IsFleeting(each.second);
+  });
 }
 
 bool Indexer::settled() const {

@@ -21,16 +21,19 @@ class Indexer {
   void Poll();
   // Everything is to be looked at again, with unique indexes on or not.
   void Invalidate(bool enforce);
+  void Invalidate() { Invalidate(enforce_); }
   // The target's collection is about to lose this name. Work goes by names, so that under way may
   // give it another collection's indexes.
   void NoteMove(const std::string& ns);
 
   bool running() const { return outcome_.valid(); }
   bool settled() const;
+  bool lasting_settled() const;  // See Copier::IsFleeting.
 
  private:
   struct Job {
     std::string ns;
+    std::string uuid;  // Of the copy.
     IndexRules rules;
     Indexes held_expiry;
     std::optional<Error> error;

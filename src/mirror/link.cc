@@ -1,9 +1,12 @@
 #include "mirror/link.h"
 
+#include <absl/strings/escaping.h>
+
 #include <charconv>
 
 #include "bson/fields.h"
 #include "collation/spec.h"
+#include "mirror/late_changes.h"
 
 namespace underway::mirror {
 namespace {
@@ -85,11 +88,6 @@ void Link::CheckNothingUndone() {
              set_.name);
 }
 
-void Link::UsePass(std::string pass, std::function<void(Link&)> check) {
-  pass_ = std::move(pass);
-  if (!set_.is_underway) check_pass_ = std::move(check);
-}
-
 // With a login, MongoDB goes by the user's roles.
 void Link::AddPass(std::string_view pass, bson::Builder& command) const {
   if (!set_.is_underway) {
@@ -99,10 +97,11 @@ void Link::AddPass(std::string_view pass, bson::Builder& command) const {
   }
 }
 
-void Link::Change(std::string_view database, bson::Builder& command) {
+void Link::Change(std::string_view database, bson::Builder& command, const std::string& uuid) {
+  if (!set_.is_underway && !uuid.empty())
+    command.Add("collectionUUID", bson::Binary{absl::HexStringToBytes(uuid), client::kUuidSubtype});
   AddPass(pass_, command.Open("writeConcern").Add("w", "majority").Close());
-  if (check_pass_) check_pass_(*this);
-  if (guard_) guard_(*this);
+  if (guard_) return SendRecorded(*this, database, command.Finish(), [this] { guard_(*this); });
   Run(database, command.Finish());
 }
 
@@ -112,9 +111,11 @@ bson::Document Link::Read(std::string_view database, bson::Builder& command) {
   return Run(database, command.Finish());
 }
 
-void Link::Drop(const Namespace& ns) {
+void Link::Drop(const Namespace& ns, const std::string& uuid) try {
   bson::Builder command = Command("drop", ns.collection);
-  Change(ns.database, command);
+  Change(ns.database, command, uuid);
+} catch (const Error& error) {
+  if (error.code() != Code::kCollectionUUIDMismatch) throw;  // An earlier attempt has dropped it.
 }
 
 bson::Document Link::WriteEach(std::string_view verb, const Namespace& ns,

@@ -61,17 +61,18 @@ class Link : public client::Client {
   // Likewise, and also if it has been forced. What this process knows of it may then be untrue.
   void CheckNothingUndone();
 
-  // Lets Change and WriteEach through a write block. MongoDB has no passes, so there `check` runs
-  // just before each Change, and throws if the pass is void.
-  void UsePass(std::string pass, std::function<void(Link&)> check = nullptr);
-  // `guard` runs before each write to mirrored data takes effect, and throws to stop it.
+  // Lets Change and WriteEach through a write block.
+  void UsePass(std::string pass) { pass_ = std::move(pass); }
+  // For MongoDB, which has no passes. `guard` runs before each Change and each write to mirrored
+  // data takes effect, and throws to stop it. See also late_changes.h.
   void GuardWrites(std::function<void(Link&)> guard) { guard_ = std::move(guard); }
   // Then a statement's error undoes all of its WriteEach.
   bool guarded() const { return guard_ != nullptr; }
-  // A change of the catalog. It waits for a majority.
-  void Change(std::string_view database, bson::Builder& command);
+  // A change of the catalog. It waits for a majority. With `uuid`, MongoDB fails it unless the
+  // collection is that one.
+  void Change(std::string_view database, bson::Builder& command, const std::string& uuid = "");
   bson::Document Read(std::string_view database, bson::Builder& command);
-  void Drop(const Namespace& ns);
+  void Drop(const Namespace& ns, const std::string& uuid = "");
   // Returns the reply, with any errors of single statements.
   bson::Document WriteEach(std::string_view verb, const Namespace& ns,
                            client::Statements statements);
@@ -87,7 +88,6 @@ class Link : public client::Client {
 
   Set set_;
   std::string pass_;
-  std::function<void(Link&)> check_pass_;
   std::function<void(Link&)> guard_;
   bool in_doubt_ = false;
 };

@@ -13,6 +13,22 @@
 namespace underway::mirror {
 namespace {
 
+// A firm's move follows no drop or rename, but either set may have had some since the last one. A
+// collection that has another's name by now is read again on both sides.
+void PairByName(Listing originals, const Listing& copies, std::vector<Pair>& pairs) {
+  EraseUnfinishedOutputs(originals);
+  const std::vector<Pair> before = std::exchange(pairs, {});
+  for (const auto& [ns, original] : originals) {
+    const auto copy = copies.find(ns);
+    if (original.is_view || copy == copies.end() || copy->second.is_view) continue;
+    const Pair fresh{ns, original.uuid, copy->second.uuid, /*shared=*/true, CutAt({})};
+    const auto kept = std::ranges::find_if(before, [&](const Pair& pair) {
+      return pair.source_uuid == fresh.source_uuid && pair.target_uuid == fresh.target_uuid;
+    });
+    pairs.emplace_back(kept == before.end() ? fresh : *kept).ns = ns;
+  }
+}
+
 // The target has not changed since the two agreed, so only the source's changes are needed. That
 // does not hold after an earlier way back, nor for a restored source, which has the same
 // collections under other UUIDs and none of their history.
@@ -40,6 +56,7 @@ void PlanWayBack(Link& source, Link& target, const Reversed& reversed, Plan& pla
     pair.uncopied = CutAt({});
     pair.copied = 0;
   }
+  if (!outward.scope.where.empty()) PairByName(originals, copies, plan.contents.pairs);
   const auto is_view = [](const auto& entry) { return entry.second.is_view; };
   // With no collection to tell by, no history is needed either.
   plan.start_time = reads_all || std::ranges::all_of(originals, is_view) ? source.CommittedTime()
@@ -90,6 +107,22 @@ void CheckRoom(Link& target, const Listing& copies, Plan& plan) {
   }
 }
 
+// The way back would make them live again, and nothing would compare them.
+void CheckStaleDocuments(Link& target, Plan& plan) {
+  const Scope& scope = plan.control.scope;
+  Listing copies = List(target, scope);
+  EraseUnfinishedOutputs(copies);
+  for (const Pair& pair : plan.contents.pairs) copies.erase(pair.ns);
+  for (const auto& [ns, copy] : copies) {
+    if (copy.is_view || !target.HasMatch(Namespace::Parse(ns), scope.where)) continue;
+    plan.obstacles.push_back(
+        {ns +
+             " has old documents of this firm in the target, and the source has no such collection",
+         "If either set has renamed it, give it the same name in both. To have those documents "
+         "deleted, create it in the source, empty."});
+  }
+}
+
 // Data that returns by any route takes over the block that it left behind.
 void ChooseBlock(Link& target, Control& control) {
   for (const WriteBlock& block : ListBlocks(target)) {
@@ -104,18 +137,18 @@ void ChooseBlock(Link& target, Control& control) {
   control.epoch = kReserved;
 }
 
-void CheckSharedIndexes(Link& source, Link& target, const Listing& originals, Plan& plan) {
-  Listing copies = List(target, plan.control.scope);
+void CheckShared(Link& source, Link& target, const Listing& originals, Plan& plan) {
+  const Listing copies = List(target, plan.control.scope);
   for (const auto& [name, original] : originals) {
     const Namespace ns = Namespace::Parse(name);
-    if (original.is_view || copies[name].uuid.empty()) continue;
-    if (CollatorOf(original.options) != CollatorOf(copies[name].options)) {
-      plan.obstacles.push_back({fmt::format("the sets differ in the default collation of {}", name),
-                                "Make it the same in both first."});
-    }
+    const auto copy = copies.find(name);
+    if (copy == copies.end()) continue;
+    if (const auto problem = DescribeUnequal(name, original, copy->second))
+      plan.obstacles.push_back({*problem, "Make it the same in both first."});
+    if (original.is_view || copy->second.is_view) continue;
     const IndexSteps steps = PlanIndexes(ListIndexes(source, ns, Finished::kInTheSet),
                                          ListIndexes(target, ns, Finished::kOnTheLeader),
-                                         {.only_add = true, .shared = true});
+                                         {.only_add = true, .shared = target.HasMatch(ns, {})});
     for (const std::string& index : steps.unequal) {
       plan.obstacles.push_back({DescribeUnequal(ns, index), "Make it the same in both first."});
     }
@@ -170,7 +203,10 @@ void Check(Link& source, Link& target, const Options& options, Plan& plan) {
   std::ranges::move(CheckWriters(source, target, plan.control, rivals),
                     std::back_inserter(plan.obstacles));
   TryDefinitions(source, target, originals, plan.obstacles);
-  if (!options.scope.where.empty()) return CheckSharedIndexes(source, target, originals, plan);
+  if (!options.scope.where.empty()) {
+    if (plan.kind == Plan::Kind::kWayBack) CheckStaleDocuments(target, plan);
+    return CheckShared(source, target, originals, plan);
+  }
   if (options.scope.database.empty()) CheckAdminDatabase(source, plan);
   if (options.users) CheckUsers(source, target, plan);
 }

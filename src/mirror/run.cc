@@ -22,6 +22,7 @@ using namespace std::chrono_literals;
 constexpr auto kIdleWait = 100ms;
 constexpr auto kSaveInterval = 500ms;
 constexpr auto kPreparedFor = 5s;
+constexpr auto kLongestLateChange = 5s;
 constexpr auto kFailurePause = 100ms;
 // In a row. A single one may come of a change to the source that is still on its way.
 constexpr int kMostFailures = 30;
@@ -111,6 +112,7 @@ class Runner {
       copier_.SetComparing(comparison != 0);
       comparison_ = comparison;
       enforcing_ = false;
+      late_until_ = kNoDeadline;
       indexer_.Invalidate(enforcing_);
     }
     pause_.Follow(control_);
@@ -176,7 +178,7 @@ class Runner {
   void Save() {
     definer_.SavePairs();
     checkpoint_.source_count = source_witness_.count();
-    SaveRecord(target_, own_.id, checkpoint_);
+    SaveOwnRecord(target_, own_, checkpoint_);
     save_at_ = Clock::now() + kSaveInterval;
   }
 
@@ -185,16 +187,23 @@ class Runner {
     const bool falling = lag_ms < std::exchange(last_lag_ms_, lag_ms);
     const bool close =
         lag_ms < kShortLagMs || (!falling && lag_ms < control_.longest_pause_ms / 10);
-    if (!enforcing_ && !copier_.copying() && close) indexer_.Invalidate(enforcing_ = true);
+    if (!enforcing_ && !copier_.copying_lasting() && close) indexer_.Invalidate(enforcing_ = true);
     if (copier_.settled() && copier_.differences() > 0) {
       copier_.Round();
       return GiveUp(fmt::format(
           "the target differed in {} document(s), such as {}. They have been copied again",
           copier_.differences(), copier_.first_difference()));
     }
-    const bool equal = enforcing_ && copier_.settled() && indexer_.settled() && definer_.settled();
+    const bool settled =
+        enforcing_ && copier_.settled() && indexer_.settled() && definer_.settled();
+    const bool equal = settled && definer_.RulesOutLateChanges();
+    if (settled && definer_.late_change()) return AwaitLateChange();
     if (control_.stage == Stage::kStopping) return Conclude(equal);
-    if (control_.stage == Stage::kComparing && equal && close && !definer_.awaits_output() &&
+    const bool ready = settled ? equal
+                               : enforcing_ && copier_.lasting_settled() &&
+                                     copier_.differences() == 0 && indexer_.lasting_settled() &&
+                                     copier_.has_fleeting();
+    if (control_.stage == Stage::kComparing && ready && close && !definer_.awaits_output() &&
         !HasJobs(source_, own_.SourceScope()) && !long_writes_.AreRunning(source_)) {
       // That may take seconds, so it then looks for long writes again.
       if (Clock::now() >= prepared_until_) {
@@ -206,6 +215,16 @@ class Runner {
       CopyWriteResults();
       MoveTo(Stage::kReady, [](Control&) {});
     }
+  }
+
+  void AwaitLateChange() {
+    late_until_ = std::min(late_until_, Clock::now() + kLongestLateChange);
+    if (Clock::now() < late_until_ && control_.stage != Stage::kStopping) return;
+    GiveUp(fmt::format(
+        "MongoDB has not answered the mirror's {}, which could still change the target after this "
+        "finish. End any earlier `mirror run`, and repeat this once its connections have closed. "
+        "If nothing can still deliver that request, give --accept {}",
+        *definer_.late_change(), kLateChange));
   }
 
   void Conclude(bool equal) {
@@ -294,6 +313,7 @@ class Runner {
   WriteResults write_results_;
   Deadline save_at_;
   Deadline prepared_until_;
+  Deadline late_until_ = kNoDeadline;
   int64_t comparison_ = 0;  // The number of the one under way, or 0.
   bool enforcing_ = false;  // Unique indexes, for that comparison.
   Pause pause_{source_, target_};

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "bson/fields.h"
+#include "bson/json.h"
 #include "mirror/witness.h"
 
 namespace underway::mirror {
@@ -48,19 +49,15 @@ bool IsBuilding(Link& link, const Namespace& ns) {
   return building;
 }
 
-// With logins, no built-in role may read the stored views, but `root` may count them.
-void CheckNoStoredViews(Link& link, const std::string& database) {
-  const bson::Document stats = link.Run(database, Command("collStats", "system.views").Finish());
-  if (client::NumberIn(stats, "count") == 0) return;
-  Fail(Code::kOperationFailed,
-       "the set {} has views in {} that it does not list: restart its leader", link.set().name,
-       database);
-}
-
-// After a dropDatabase that its block refused, MongoDB forgets its views until it reloads them.
-void AddStoredViews(Link& link, const std::string& database, const Scope& scope, bool lists_views,
-                    Listing& listing) try {
-  link.ForEach(database, Command("find", "system.views").Finish(), [&](bson::View view) {
+// After a dropDatabase that its block refused, MongoDB forgets its views until it reloads them. No
+// built-in role may read system.views, but this stage does.
+void AddStoredViews(Link& link, const Scope& scope, Listing& listing) {
+  static const bson::Document kList = bson::FromJson(R"({
+    "aggregate": 1, "cursor": {}, "pipeline": [
+      {"$listCatalog": {}},
+      {"$match": {"viewOn": {"$exists": true}}},
+      {"$project": {"viewOn": 1, "pipeline": 1, "collation": 1}}]})");
+  link.ForEach("admin", kList, [&](bson::View view) {
     const std::string ns(ToString(Field(view, "_id")));
     bson::Builder options;
     for (const bson::Element& option : view) {
@@ -69,9 +66,40 @@ void AddStoredViews(Link& link, const std::string& database, const Scope& scope,
     if (scope.Covers(ns))
       listing.try_emplace(ns, "", true, options.Finish(), /*is_forgotten=*/true);
   });
+}
+
+std::string SpareName(const std::string& ns, const std::string& uuid) {
+  return DatabaseOf(ns) + "." + OwnCollection(uuid);
+}
+
+void RenameCopy(Link& target, const std::string& from, const std::string& to,
+                const std::string& uuid) {
+  target.Change("admin", Command("renameCollection", from).Add("to", to), uuid);
+}
+
+// MongoDB renames nothing during a build.
+void AbortBuilds(Link& mongodb, const Namespace& ns, const std::string& uuid) {
+  std::map<std::string, std::vector<std::string>> builds;
+  mongodb.ForEach(ns.database,
+                  Command("listIndexes", ns.collection).Add("includeBuildUUIDs", true).Finish(),
+                  [&](bson::View index) {
+                    if (index["buildUUID"].missing()) return;
+                    builds[Hex(index["buildUUID"].bytes())].emplace_back(
+                        ToString(Field(ToDocument(Field(index, "spec")), "name")));
+                  });
+  for (const auto& [build, names] : builds) {
+    bson::Builder drop = Command("dropIndexes", ns.collection);
+    drop.OpenArray("index");
+    for (const std::string& name : names) drop.Push(name);
+    mongodb.Change(ns.database, drop.Close(), uuid);
+  }
+}
+
+void SetAside(Link& mongodb, const std::string& ns, const std::string& uuid) try {
+  AbortBuilds(mongodb, Namespace::Parse(ns), uuid);
+  RenameCopy(mongodb, ns, SpareName(ns, uuid), uuid);
 } catch (const Error& error) {
-  if (error.code() != Code::kUnauthorized) throw;
-  if (!lists_views) CheckNoStoredViews(link, database);
+  if (error.code() != Code::kCollectionUUIDMismatch) throw;  // An earlier attempt has done it.
 }
 
 Indexes ListCommittedIndexes(Link& source, const Namespace& ns) {
@@ -110,6 +138,7 @@ class Matcher {
       Rename();
     }
     CreateMissing();
+    if (!scope_.where.empty()) RequireEqual();
     Matched matched;
     for (auto& [ns, pair] : pairs_) {
       const collation::Collator* const collator = CollatorOf(originals_.at(ns).options);
@@ -159,6 +188,14 @@ class Matcher {
     }
   }
 
+  // The operator may be about to change the other set too, so the first failures are retried.
+  void RequireEqual() {
+    for (const auto& [ns, original] : originals_) {
+      if (const auto problem = DescribeUnequal(ns, original, copies_[ns]))
+        Fail(Code::kOperationFailed, "{}: make it the same in both", *problem);
+    }
+  }
+
   void RequireEmpty(const std::string& ns, const Listed& copy) {
     if (!copy.is_view && !copy.is_unfinished_output && target_.HasMatch(Namespace::Parse(ns), {})) {
       throw Halt("{} has documents in the target that the mirror did not write", ns);
@@ -172,16 +209,16 @@ class Matcher {
     for (const Pair& pair : known) {
       const std::string& ns = source_names[pair.source_uuid];
       const std::string& copy = target_names[pair.target_uuid];
-      if (!scope_.where.empty() && ns != pair.ns) {
+      if (!scope_.where.empty() && (ns != pair.ns || (!copy.empty() && copy != ns))) {
         throw Halt(
-            "{} was dropped or renamed in the source, which a move of one firm cannot follow: "
+            "{} was dropped or renamed in the {}, which a move of one firm cannot follow: "
             "run `mirror abort --discard`, and begin again",
-            pair.ns);
+            pair.ns, ns != pair.ns ? "source" : "target");
       }
       if (copy.empty()) continue;
-      if (scope_.where.empty() ? !ns.empty() && DatabaseOf(ns) == DatabaseOf(copy) : ns == copy) {
+      if (!ns.empty() && DatabaseOf(ns) == DatabaseOf(copy)) {
         pairs_[ns] = {ns, pair.source_uuid, pair.target_uuid, pair.shared};
-      } else if (scope_.where.empty()) {
+      } else {
         Drop(copy);
       }
     }
@@ -193,7 +230,8 @@ class Matcher {
     for (const auto& [ns, pair] : pairs_) paired.insert(pair.target_uuid);
     for (const auto& [ns, copy] : Listing(copies_)) {
       // Under the mirror's block, no $out of the target can end.
-      const bool is_own = names_.contains(ns) || copy.is_unfinished_output;
+      const bool is_own =
+          names_.contains(ns) || copy.is_unfinished_output || ns == SpareName(ns, copy.uuid);
       if (paired.contains(copy.uuid) || !is_own) continue;
       RequireEmpty(ns, copy);
       const auto original = originals_.find(ns);
@@ -211,8 +249,7 @@ class Matcher {
     for (const auto& [ns, pair] : pairs_) {
       const std::string& now = names.at(pair.target_uuid);
       if (now == ns) continue;
-      const std::string& spare = spare_names[ns] =
-          DatabaseOf(ns) + "." + OwnCollection(pair.target_uuid);
+      const std::string& spare = spare_names[ns] = SpareName(ns, pair.target_uuid);
       if (now != spare) Rename(now, spare);
     }
     for (const auto& [ns, spare] : spare_names) Rename(spare, ns);
@@ -240,7 +277,8 @@ class Matcher {
         OptionChanges(originals_.at(name).options, copies_[name].options);
     if (changes.empty()) return true;
     const Namespace ns = Namespace::Parse(name);
-    target_.Change(ns.database, Command("collMod", ns.collection).AddAll(changes));
+    target_.Change(ns.database, Command("collMod", ns.collection).AddAll(changes),
+                   copies_[name].uuid);
     return true;
   } catch (const Error& error) {
     if (error.code() != kBuildInProgress) throw;
@@ -249,13 +287,13 @@ class Matcher {
 
   void Drop(const std::string& ns) {
     hooks_.on_move(ns);
-    target_.Drop(Namespace::Parse(ns));
+    DropCopy(target_, ns, copies_.at(ns));
     copies_.erase(ns);
   }
 
   void Rename(const std::string& from, const std::string& to) {
     hooks_.on_move(from);
-    target_.Change("admin", Command("renameCollection", from).Add("to", to));
+    RenameCopy(target_, from, to, copies_.at(from).uuid);
     copies_[to] = std::move(copies_.extract(from).mapped());
   }
 
@@ -285,12 +323,11 @@ Listing List(Link& link, const Scope& scope) {
   const std::vector<std::string> databases =
       scope.database.empty() ? ListDatabases(link) : std::vector{scope.database};
   Listing listing;
+  bool stores_views = false;
   for (const std::string& database : databases) {
     if (!scope.Covers(database)) continue;
-    bool stores_views = false, lists_views = false;
     link.ForEach(database, Command("listCollections", 1).Finish(), [&](bson::View entry) {
       const std::string_view name = ToString(Field(entry, "name"));
-      lists_views |= ToString(Field(entry, "type")) != "collection";
       stores_views |= name == "system.views" && !link.set().is_underway;
       const std::string ns = fmt::format("{}.{}", database, name);
       if (!scope.Covers(ns) || name == "system.views" || name == "system.profile" ||
@@ -306,8 +343,8 @@ Listing List(Link& link, const Scope& scope) {
           uuid && link.set().MayBeUnfinishedOutput(name) &&
           bson::Optional(info, "unfinishedOutput", bson::ToBool).value_or(true);
     });
-    if (stores_views) AddStoredViews(link, database, scope, lists_views, listing);
   }
+  if (stores_views) AddStoredViews(link, scope, listing);
   return listing;
 }
 
@@ -348,6 +385,27 @@ void Create(Link& target, const Namespace& ns, bson::View options) {
   target.Change(ns.database, create);
 }
 
+// A drop that is on its way to MongoDB would outlast a lift. So the collection first takes a name
+// that no application writes, and the guard of its drop comes after that.
+void DropCopy(Link& target, const std::string& ns, const Listed& copy) {
+  const std::string spare = SpareName(ns, copy.uuid);
+  if (!target.guarded() || copy.is_view || ns == spare)
+    return target.Drop(Namespace::Parse(ns), copy.uuid);
+  SetAside(target, ns, copy.uuid);
+  try {
+    target.Drop(Namespace::Parse(spare), copy.uuid);
+  } catch (const Halt& halt) {
+    if (halt.what() != kLapsed) throw;  // Otherwise the next process goes on from here.
+    try {
+      Link unguarded(target.set());
+      RenameCopy(unguarded, spare, ns, copy.uuid);
+    } catch (const Error& error) {
+      throw Halt("{}. The documents of {} are in {}: {}", kLapsed, ns, spare, error.what());
+    }
+    throw;
+  }
+}
+
 void CheckKind(const std::string& ns, const Listed& original) {
   for (const char* option : {"capped", "timeseries", "clusteredIndex", "encryptedFields"}) {
     if (!original.is_view && bson::IsTruthy(original.options[option])) {
@@ -367,6 +425,17 @@ bool MayAdopt(const Listed& original, const Listed& copy) {
          (!copy.is_view || SameView(original.options, copy.options));
 }
 
+std::optional<std::string> DescribeUnequal(const std::string& ns, const Listed& original,
+                                           const Listed& copy) {
+  const bson::Document changes = OptionChanges(original.options, copy.options);
+  std::string_view what = changes.empty() ? "" : changes.view().front().name;
+  if (CollatorOf(original.options) != CollatorOf(copy.options)) what = "default collation";
+  if (!MayAdopt(original, copy)) what = "definition";
+  if (what.empty()) return std::nullopt;
+  return fmt::format("the sets differ in the {} of {}, and a change would affect other firms", what,
+                     ns);
+}
+
 // Release 0.6.0 saved no names, and left no other view in a database that it mirrored.
 bool IsOwnView(const Contents& contents, const std::string& ns) {
   if (!contents.names.empty()) return contents.names.contains(ns);
@@ -374,12 +443,12 @@ bool IsOwnView(const Contents& contents, const std::string& ns) {
       contents.pairs, [&](const Pair& pair) { return DatabaseOf(pair.ns) == DatabaseOf(ns); });
 }
 
-bool DropStaleIndexes(Link& source, Link& target, const Namespace& ns,
+bool DropStaleIndexes(Link& source, Link& target, const Namespace& ns, const std::string& uuid,
                       const IndexRules& rules) try {
   const IndexSteps steps = PlanIndexes(ListCommittedIndexes(source, ns),
                                        ListIndexes(target, ns, Finished::kOnTheLeader), rules);
   for (const std::string& name : steps.drop) {
-    target.Change(ns.database, Command("dropIndexes", ns.collection).Add("index", name));
+    target.Change(ns.database, Command("dropIndexes", ns.collection).Add("index", name), uuid);
   }
   return steps.drop.empty();
 } catch (const Error& error) {
@@ -392,7 +461,8 @@ std::string DescribeUnequal(const Namespace& ns, std::string_view index) {
                      index, ns.Full());
 }
 
-Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const IndexRules& rules) {
+Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const std::string& uuid,
+                     const IndexRules& rules) {
   constexpr int kMostRounds = 4;  // Create, prepare, make unique, and find nothing left.
   constexpr auto kBuildPoll = std::chrono::milliseconds(100);
   // A build outlives the process that asked for it, and the source may have dropped its index
@@ -408,17 +478,17 @@ Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const Inde
     }
     if (steps.empty()) return steps.held_expiry;
     for (const std::string& name : steps.drop) {
-      target.Change(ns.database, Command("dropIndexes", ns.collection).Add("index", name));
+      target.Change(ns.database, Command("dropIndexes", ns.collection).Add("index", name), uuid);
     }
     for (const bson::Document& index : steps.modify) {
-      target.Change(ns.database, Command("collMod", ns.collection).Add("index", index));
+      target.Change(ns.database, Command("collMod", ns.collection).Add("index", index), uuid);
     }
     if (steps.create.empty()) continue;
     bson::Builder create = Command("createIndexes", ns.collection);
     if (!target.set().is_underway) create.Add("commitQuorum", "majority");  // Its default is all.
     create.OpenArray("indexes");
     for (const bson::Document& index : steps.create) create.Push(index);
-    target.Change(ns.database, create.Close());
+    target.Change(ns.database, create.Close(), uuid);
   }
   Fail(Code::kIndexOptionsConflict, "the target does not keep them as they were given");
 }

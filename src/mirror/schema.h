@@ -39,6 +39,9 @@ enum class Finished { kInTheSet, kOnTheLeader };
 Indexes ListIndexes(Link& link, const Namespace& ns, Finished finished);
 
 void Create(Link& target, const Namespace& ns, bson::View options);
+// Of a collection or a view of the mirror's. What an application has written to it, after a lift by
+// hand, is never lost.
+void DropCopy(Link& target, const std::string& ns, const Listed& copy);
 // Throws Halt for a kind of collection whose documents cannot be read or written by `_id`.
 void CheckKind(const std::string& ns, const Listed& original);
 
@@ -61,13 +64,19 @@ Matched MatchCollections(const Listing& originals, Link& target, const Scope& sc
 // Whether the mirror may take over what the target has under an original's name, if it is empty.
 bool MayAdopt(const Listed& original, const Listed& copy);
 
+// For a move of one firm, which alters nothing: how a collection or a view differs, if it does.
+std::optional<std::string> DescribeUnequal(const std::string& ns, const Listed& original,
+                                           const Listed& copy);
+
 // Whether a view of the target is the mirror's.
 bool IsOwnView(const Contents& contents, const std::string& ns);
 
-// Drops those that the source no longer has. Returns whether there was none.
-bool DropStaleIndexes(Link& source, Link& target, const Namespace& ns, const IndexRules& rules);
+// Drops those that the source no longer has. Returns whether there was none. `uuid` is the copy's.
+bool DropStaleIndexes(Link& source, Link& target, const Namespace& ns, const std::string& uuid,
+                      const IndexRules& rules);
 // Waits until the indexes are built. Returns IndexSteps::held_expiry.
-Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const IndexRules& rules);
+Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const std::string& uuid,
+                     const IndexRules& rules);
 std::string DescribeUnequal(const Namespace& ns, std::string_view index);
 
 // Whether the source has a build that might commit after its writes are blocked, or a large

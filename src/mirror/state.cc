@@ -36,6 +36,7 @@ void Fields(Control& control, auto&& field) {
 namespace {
 
 constexpr std::string_view kLatest = "latest";  // An earlier control record has its mirror's id.
+constexpr std::string_view kTakenOver = "another process has taken this mirror over";
 
 template <class Record>
 std::string KeyOf(const std::string& id) {
@@ -142,18 +143,31 @@ void SaveRecord(Link& target, const std::string& id, const Record& record) {
   Put(target, KeyOf<Record>(id), record);
 }
 
+template <class Record>
+void SaveOwnRecord(Link& target, const Control& own, const Record& record) {
+  bson::Builder filter = Command("_id", KeyOf<Record>(own.id));
+  filter.Open("epoch").Open("$not").Add("$gt", own.epoch).Close().Close();
+  const bson::Document stamped = Command("epoch", own.epoch).AddAll(Encode(record)).Finish();
+  if (!ReplaceRecord(target, filter.Finish(), stamped, true)) throw Halt("{}", kTakenOver);
+}
+
 template Contents LoadRecord(Link&, const std::string&);
 template Checkpoint LoadRecord(Link&, const std::string&);
 template Status LoadRecord(Link&, const std::string&);
 template void SaveRecord(Link&, const std::string&, const Contents&);
 template void SaveRecord(Link&, const std::string&, const Checkpoint&);
 template void SaveRecord(Link&, const std::string&, const Status&);
+template void SaveOwnRecord(Link&, const Control&, const Contents&);
+template void SaveOwnRecord(Link&, const Control&, const Checkpoint&);
 
+// MongoDB forgets a session after half an hour, and its fence with it.
 void Authorize(Link& target, const Control& control) {
-  target.UsePass(control.TargetBlock().Pass(),
-                 [control](Link& link) { CheckOwner(control, LoadControl(link)); });
-  if (target.set().is_underway || !control.guarded()) return;
-  target.GuardWrites([control](Link& link) { CheckGuard(link, control); });
+  target.UsePass(control.TargetBlock().Pass());
+  if (target.set().is_underway) return;
+  target.GuardWrites([control](Link& link) {
+    CheckOwner(control, LoadControl(link));
+    CheckGuard(link, control);
+  });
 }
 
 void CheckGuard(Link& target, const Control& control) {
@@ -185,7 +199,7 @@ void CheckOwner(const Control& own, const std::optional<Control>& now) {
   if (!now || now->id != own.id || (now->stage >= Stage::kAborted && own.stage < Stage::kAborted)) {
     throw Halt("the mirror was aborted");
   }
-  if (now->epoch != own.epoch) throw Halt("another process has taken this mirror over");
+  if (now->epoch != own.epoch) throw Halt("{}", kTakenOver);
 }
 
 bool IsOwnCollection(std::string_view name) { return name.starts_with(kRecordCollection); }

@@ -98,6 +98,9 @@ template <class Record>
 Record LoadRecord(Link& target, const std::string& id);
 template <class Record>
 void SaveRecord(Link& target, const std::string& id, const Record& record);
+// For the process that took `own`. Throws Halt if a later one has saved that record.
+template <class Record>
+void SaveOwnRecord(Link& target, const Control& own, const Record& record);
 
 // All processes of a mirror write through the same few sessions, each epoch with greater numbers.
 // So once a later one has written in a session, either kind of server refuses an earlier one's.

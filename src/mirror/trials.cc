@@ -3,7 +3,9 @@
 #include <absl/functional/function_ref.h>
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
 #include <span>
+#include <utility>
 
 #include "catalog/change.h"
 
@@ -55,6 +57,12 @@ class Trials {
     });
   }
 
+  // With no collection, it changes nothing.
+  std::string OfWrites() {
+    const bson::Document statement = Command("q", bson::View()).Add("limit", 1).Finish();
+    return RefusalOf([&] { target_.WriteEach("delete", ns_, {"deletes", statement.bytes()}); });
+  }
+
  private:
   std::string OfOptions(bson::View options, bool is_view) {
     return Try(options, [&] {
@@ -95,12 +103,29 @@ void CheckCases(Link& mongodb, const Listing& originals, std::vector<Obstacle>& 
   }
 }
 
+void CheckCount(Link& underway, const Listing& originals, std::vector<Obstacle>& obstacles) {
+  Listing all = List(underway, {});
+  for (const auto& [ns, original] : originals) all[ns] = original;
+  const auto count = std::ranges::count_if(all, [](auto& entry) { return !entry.second.is_view; });
+  if (std::cmp_less_equal(count, catalog::kMaxCollections)) return;
+  obstacles.push_back({fmt::format("the target would have {} collections, and takes {}", count,
+                                   catalog::kMaxCollections),
+                       "Move some databases to another set, with --db."});
+}
+
 }  // namespace
 
 void TryDefinitions(Link& source, Link& target, const Listing& originals,
                     std::vector<Obstacle>& obstacles) {
-  if (!target.set().is_underway) CheckCases(target, originals, obstacles);
   Trials trials(target);
+  if (target.set().is_underway) {
+    CheckCount(target, originals, obstacles);
+  } else {
+    CheckCases(target, originals, obstacles);
+    if (const std::string refusal = trials.OfWrites(); !refusal.empty())
+      obstacles.push_back({"the target refuses the mirror's writes: " + refusal,
+                           "Upgrade MongoDB to 7.0.13 or later."});
+  }
   const auto add = [&](std::string problem, std::string_view remedy) {
     obstacles.push_back({std::move(problem), fmt::format("{} {}", remedy, kAlternatives)});
   };

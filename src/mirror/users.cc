@@ -95,6 +95,18 @@ auth::User CopyOf(const std::string& id, bson::View listed, const Set& source, c
   return user;
 }
 
+// Whether the target's user has a role that no mirror could have given it, on data that stays
+// there.
+bool ServesOtherData(bson::View copy, const Set& source, const Set& target, const Scope& scope) {
+  auth::User user = Parse(copy, target);
+  UseMongoDbsNames(user);
+  const bool is_cut = !scope.database.empty() && user.database != scope.database;
+  return std::ranges::any_of(user.roles, [&](const auth::Role& role) {
+    return !scope.Covers(role.database) &&
+           (is_cut || (!source.is_underway && !auth::IsInMongoDb(role)));
+  });
+}
+
 // By its privileges, since a custom role can grant or inherit that one.
 bool PassesBlock(Link& mongodb, bson::View user) {
   bson::Builder ask;
@@ -118,16 +130,15 @@ void DropUser(Link& target, const std::string& id) {
 }
 
 void PutInMongoDb(Link& target, const std::vector<bson::Document>& users) {
-  std::string updates;
+  bson::Builder update = Command("update", "system.users");
+  update.Add("bypassDocumentValidation", true).OpenArray("updates");
   for (const bson::Document& user : users) {
-    bson::Builder update(std::move(updates));
-    update.Open("q").Add("_id", user["_id"]).Close().Open("u").Add("$set", user);
+    update.PushOpen().Open("q").Add("_id", user["_id"]).Close().Open("u").Add("$set", user);
     update.Open("$setOnInsert")
         .Add("userId", bson::Binary{auth::RandomUserId(), client::kUuidSubtype});
-    updates = update.Close().Close().Add("upsert", true).FinishBytes();
+    update.Close().Close().Add("upsert", true).Close();
   }
-  client::ThrowIfFailed(
-      target.WriteEach("update", {"admin", "system.users"}, {"updates", updates}));
+  target.Change("admin", update.Close());
 }
 
 // A user that is changed keeps its UUID, and so its logins.
@@ -162,7 +173,8 @@ UserSteps PlanUsers(Link& source, Link& target, const Control& control, const Co
     const std::optional<uint64_t> sum = SumOf(copy, target.set());
     const bool unchanged = sum && (contents.user_sums.empty() ? Belongs(copy, control.scope)
                                                               : contents.user_sums.contains(*sum));
-    if (control.returns && !unchanged) {
+    if ((control.returns && !unchanged) ||
+        (sum && ServesOtherData(copy, source.set(), target.set(), control.scope))) {
       steps.changed.push_back(id);
       continue;
     }

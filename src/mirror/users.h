@@ -1,6 +1,6 @@
 // Copies users, with the hashes of their passwords. A user that the target had before stays as it
-// is. So does one that has been changed in the target of a way back, which may serve other
-// databases.
+// is. So does one that has been changed in the target of a way back, or that has gained a
+// role on the target's own data.
 #pragma once
 
 #include <functional>

@@ -11,6 +11,7 @@ inline constexpr const char* kOpeningOthers = "opening-others";
 inline constexpr const char* kUnblockedUsers = "unblocked-users";
 inline constexpr const char* kUnknownBlock = "unknown-block";
 inline constexpr const char* kLateLift = "late-lift";
+inline constexpr const char* kLateChange = "late-change";
 
 // Looks for other mirrors' blocks on a mirror's data in its source. It remembers those that it has
 // cleared, since that may take a scan.

@@ -1,5 +1,7 @@
 #include "write/blocks.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <map>
 #include <mutex>
@@ -36,6 +38,26 @@ bool Refuses(const catalog::WriteBlock& block, const Kind& change) {
   } else {
     return false;
   }
+}
+
+using BlockOn = absl::FunctionRef<const catalog::WriteBlock*(std::string_view path, bson::Value)>;
+
+// One of the blocks, if each way to match the node has the equality of one.
+const catalog::WriteBlock* Confining(const filter::Node& node, BlockOn block_on) {
+  const catalog::WriteBlock* block = nullptr;
+  if (node.op == filter::Op::kEq) return block_on(node.path, node.operand);
+  if (node.op == filter::Op::kAnd || node.op == filter::Op::kOr) {
+    for (const filter::Node& child : node.children) {
+      block = Confining(child, block_on);
+      if ((block != nullptr) == (node.op == filter::Op::kAnd)) break;
+    }
+  } else if (node.op == filter::Op::kIn && node.compiled->patterns.empty()) {
+    for (const bson::Value value : node.compiled->values) {
+      block = block_on(node.path, value);
+      if (block == nullptr) break;
+    }
+  }
+  return block;
 }
 
 }  // namespace
@@ -80,17 +102,19 @@ Blocks::Parsed::Parsed(const catalog::Catalog& catalog, const Definitions& defin
 void Blocks::JudgeStatement(const filter::Filter& filter, std::string_view pass) const {
   if (!parsed_ || (!pass.empty() && std::ranges::count(parsed_->blocks, pass, &Block::pass) == 0))
     FailVoidPass();
-  for (const Block& block : parsed_->blocks) {
-    const bson::View where = block.where.spec();
-    const auto names_it = [equality = where.front()](const filter::Node& node) {
-      return node.op == filter::Op::kEq && node.path == equality.name &&
-             bson::Compare(node.operand, equality.value) == 0;
-    };
-    if ((where.empty() || std::ranges::any_of(filter.root().conjuncts(), names_it)) &&
-        block.pass != pass) {
-      FailBlocked(*block.definition);
+  const auto block_on = [&](std::string_view path,
+                            bson::Value value) -> const catalog::WriteBlock* {
+    for (const Block& block : parsed_->blocks) {
+      const bson::Element equality = block.where.spec().front();
+      if (block.pass != pass && equality.name == path && bson::Compare(equality.value, value) == 0)
+        return block.definition;
     }
+    return nullptr;
+  };
+  for (const Block& block : parsed_->blocks) {
+    if (block.where.spec().empty() && block.pass != pass) FailBlocked(*block.definition);
   }
+  if (const catalog::WriteBlock* block = Confining(filter.root(), block_on)) FailBlocked(*block);
 }
 
 void Blocks::JudgeDocument(bson::View document, std::string_view pass) const {

@@ -3,15 +3,16 @@
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from bson import decode_iter
-from harness import BINARY, TIMEOUT
+from harness import BINARY, TIMEOUT, wait_until
 from known_bugs import known_bug
 from locked_set import key_flags
 from mirror_tools import BODY_OFFSET, watched_mirror
 from mongodb import MongoSet
 from relay import relay
-from write_blocks import lift_by_hand, move, writers
+from write_blocks import writers
 
 LIMIT = 10
 
@@ -67,20 +68,17 @@ def test_the_mirrors_own_login_cannot_write_after_the_finish(make_set, make_mirr
     assert len(writers(old, new)) == 1
 
 
-@known_bug("KB1251", "a drop that is on its way to MongoDB outlasts a lift by hand")
-def test_a_way_backs_late_drop_leaves_live_mongodb_alone(make_set, make_mirror):
+@known_bug("KB1257", "MongoDB's block fails a statement that began after the last look")
+def test_a_statement_that_begins_just_before_the_pause_is_whole(make_set, make_mirror):
     old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
-    old.client.shop.c.insert_one({})
-    move(make_mirror, old, new)
+    c = old.client.shop.c
+    c.insert_many({"_id": n} for n in range(20))
 
-    def answer(request, forward):
-        if next(decode_iter(request[BODY_OFFSET:])).get("drop") == "c":
-            lift_by_hand(old)
-        return forward(request)
+    def before(command):
+        if command.get("global"):
+            pool.submit(c.update_many, {"$where": "sleep(200) || true"}, {"$set": {"fee": 1}})
+            wait_until(lambda: c.find_one({"fee": 1}))
 
-    with relay(old.members[0], answer) as address:
-        uris = (new.uri, f"mongodb://{address}/?directConnection=true")
-        back = make_mirror(new, old, uris=uris).start().following()
-        new.client.shop.c.drop()
-        back.exit_code()
-    assert old.client.shop.c.find_one()
+    with ThreadPoolExecutor() as pool, watched_mirror(make_mirror, old, new, before) as mirror:
+        mirror.finish()
+    assert new.client.shop.c.count_documents({"fee": 1}) in (0, 20)

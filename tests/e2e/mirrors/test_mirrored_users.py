@@ -118,3 +118,64 @@ def test_root_mirrors_views_that_it_cannot_read_as_stored(make_set, make_mirror,
     make_mirror(old, new, uris=uris).start().following().finish()
     make_mirror(new, old, uris=uris[::-1]).start().following().finish()
     assert old.client.shop.view.find_one() == new.client.shop.view.find_one() is not None
+
+
+@pytest.mark.parametrize(
+    ("kind", "flags", "role"),
+    [({}, ["--db", "shop"], "readWrite"), ({"kind": MongoSet}, [], "readWriteDocuments")],
+    ids=["underway", "mongodb"],
+)
+def test_a_second_move_takes_no_role_on_the_targets_data(make_set, make_mirror, kind, flags, role):
+    """KB1539"""
+    old, new = make_set(1, name="old", **kind), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
+    new.client.payroll.c.insert_one({})
+    old.client.admin.command("createUser", "app", pwd="x", roles=[on("shop", "read")])
+    make_mirror(old, new, *flags).start().following().finish()
+    new.client.admin.command("grantRolesToUser", "app", roles=[on("payroll", role)])
+    before = users(new)
+    make_mirror(new, old, *flags).start().following().finish()
+    again = make_mirror(old, new, *flags).start().following()
+    again.finish()
+    assert users(new) == before
+    assert "admin.app" in again.log()
+
+
+@pytest.fixture
+def locked_mongodb(make_set, tmp_path):
+    """Gives a set whose client is root, and its URI."""
+    members = make_set(1, ["--keyFile", key_flags(tmp_path / "key")[1]], kind=MongoSet)
+    members.new_client().admin.command("createUser", "root", pwd="x", roles=["root"])
+    members.client_options |= SHELL | {"username": "root", "password": "x"}
+    members.client.shop.c.insert_one({})
+    members.client.shop.create_collection("view", viewOn="c")
+    return members, members.uri.replace("://", "://root:x@")
+
+
+def test_a_count_of_views_that_a_kill_left_wrong_stops_no_mirror(
+    locked_mongodb, make_set, make_mirror
+):
+    """KB1533"""
+    (old, uri), new = locked_mongodb, make_set(1, name="new")
+    shop, member = old.client.shop, old.members[0]
+    old.client.admin.command("fsync")
+    shop.view.drop()
+    member.kill()
+    member.start()
+    old.wait_until_healthy()
+    make_mirror(old, new, uris=(uri, new.uri)).start().following().finish()
+    assert new.client.shop.list_collection_names() == ["c"]
+
+
+def test_root_mirrors_the_views_that_mongodb_has_forgotten(locked_mongodb, make_set, make_mirror):
+    """KB1268"""
+    (old, uri), new = locked_mongodb, make_set(1, name="new")
+    admin, shop = old.client.admin, old.client.shop
+    admin.command("createUser", "app", pwd="x", roles=[on("shop", "dbOwner")])
+    admin.command({"setUserWriteBlockMode": 1, "global": True})
+    old.new_client(username="app").shop.command("dropDatabase", check=False)
+    admin.command({"setUserWriteBlockMode": 1, "global": False})
+    shop.create_collection("later", viewOn="c")
+    assert "view" not in shop.list_collection_names()
+    make_mirror(old, new, "--no-users", uris=(uri, new.uri)).start().following().finish()
+    assert sorted(new.client.shop.list_collection_names()) == ["c", "later", "view"]

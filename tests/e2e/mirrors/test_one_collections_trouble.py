@@ -3,11 +3,14 @@
 import contextlib
 import struct
 
+import bson
 import pytest
 from bson.raw_bson import RawBSONDocument
 from harness import BINARY, wait_until
-from mirror_tools import assert_equal, watched_mirror
+from mirror_tools import BODY_OFFSET, assert_equal, watched_mirror
 from mongodb import WITH_FAIL_POINTS, MongoSet, fail_point
+from relay import relay, reply_to
+from write_blocks import fails
 
 
 @contextlib.contextmanager
@@ -44,6 +47,58 @@ def test_a_collection_that_is_always_replaced_stops_no_other(make_set, make_mirr
         replaces = False
         mirror.finish()
     assert_equal(mirror)
+
+
+def test_a_small_collection_that_is_always_replaced_holds_up_no_finish(make_set, make_mirror):
+    """KB1154"""
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    shop = source.client.shop
+    shop.c.insert_one({})
+
+    def before(command):
+        if command.get("find") == "report":
+            shop.command("aggregate", "c", pipeline=[{"$out": "report"}], cursor={}, check=False)
+
+    with watched_mirror(make_mirror, source, target, before) as mirror:
+        shop.report.create_index("a", unique=True)
+        mirror.finish()
+    assert_equal(mirror)
+
+
+def test_check_names_a_mongodb_that_is_too_old_to_be_a_target(make_set, make_mirror):
+    """KB1271. The relay gives MongoDB a field that it does not know either."""
+    source, target = make_set(1, name="old"), make_set(1, kind=MongoSet)
+    source.client.shop.c.insert_one({})
+
+    def answer(request, forward):
+        return forward(request.replace(b"bypassEmptyTsReplacement", b"bypassEmptyTsReplacemenT"))
+
+    with relay(target.members[0], answer) as address:
+        uris = (source.uri, f"mongodb://{address}/?directConnection=true")
+        assert "7.0.13" in fails(make_mirror(source, target, uris=uris), "check")
+
+
+def test_check_counts_collections_and_partial_conditions(make_set, make_mirror):
+    """KB1277. The relay lists 10,000 more collections in the target."""
+    source, target = make_set(1, kind=MongoSet), make_set(1, name="new")
+    target.client.crm.c.insert_one({})
+    for name in "ab":
+        wide = {f"{name}{number}": 1 for number in range(300)}
+        source.client.shop.c.create_index(name, partialFilterExpression=wide)
+
+    def answer(request, forward):
+        reply = forward(request)
+        if b"listCollections" not in request or b"crm" not in request:
+            return reply
+        body = bson.decode(reply[BODY_OFFSET:])
+        (entry,) = body["cursor"]["firstBatch"]
+        body["cursor"]["firstBatch"] = [entry | {"name": f"c{n}"} for n in range(10_000)]
+        return reply_to(request, body)
+
+    with relay(target.members[0], answer) as address:
+        uris = (source.uri, f"mongodb://{address}/?directConnection=true")
+        said = fails(make_mirror(source, target, uris=uris), "check")
+    assert "10001 collections" in said and "512 conditions" in said
 
 
 def test_a_change_of_options_waits_for_mongodbs_build(make_set, make_mirror):

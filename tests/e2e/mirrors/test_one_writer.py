@@ -165,6 +165,34 @@ def test_a_block_that_arrives_after_its_finish_has_failed_is_void(old, new, make
     assert not blocks(old)
 
 
+def test_run_lifts_a_block_that_reached_mongodb_late(mongodb, new, make_mirror):
+    """KB1091"""
+    held, failed, arrived = (threading.Event() for _ in range(3))
+
+    def answer(request, forward):
+        if not command_in(request).get("global"):
+            return forward(request)
+        first.kill()
+        held.set()
+        failed.wait(TIMEOUT)
+        forward(request)
+        return arrived.set()
+
+    with relayed(mongodb, answer) as uri, ThreadPoolExecutor(1) as pool:
+        first = make_mirror(mongodb, new, uris=(uri, new.uri)).start().following()
+        finish = pool.submit(first.try_finish)
+        assert held.wait(TIMEOUT)
+        second = make_mirror(mongodb, new)
+        said = second.command("abort").stdout
+        assert finish.result().returncode == 1
+        mongodb.client.shop.later.insert_one({})
+        second.start().wait_until(new.client.shop.later.find_one)
+        failed.set()
+        assert arrived.wait(TIMEOUT)
+    second.wait_until(lambda: writers(mongodb))
+    assert "may still arrive" in said
+
+
 def test_abort_lifts_a_block_that_reached_mongodb_late(mongodb, new, make_mirror):
     direct, failed = make_mirror(mongodb, new), threading.Event()
 

@@ -1,0 +1,101 @@
+"""A move of one firm beside changes of either set's collections and views."""
+
+import pytest
+from mirror_tools import BLOCKED, documents
+from refusals import refused
+from write_blocks import fails, move
+
+FIRM = {"firm": 42}
+WHERE = ("--where", '{"firm": 42}')
+
+
+@pytest.fixture
+def sets(make_set):
+    old, new = make_set(1, name="old"), make_set(1, name="new")
+    old.client.shop.c.insert_many({"_id": n, "firm": 42 + n % 2} for n in range(10))
+    return old, new
+
+
+@pytest.mark.parametrize(
+    ("name", "change"),
+    [("view", {"viewOn": "c", "pipeline": [{"$limit": 1}]}), ("c", {"validator": {"n": 1}})],
+)
+def test_a_move_stops_while_a_view_or_a_validator_differs(sets, make_mirror, name, change):
+    """KB1531"""
+    old, new = (each.client.shop for each in sets)
+    old.create_collection("view", viewOn="c")
+    mirror = make_mirror(*sets, *WHERE).start().following()
+    old.command("collMod", name, **change)
+    assert f"of shop.{name}, and a change" in fails(mirror, "finish")
+    assert mirror.exit_code() == 1
+    assert f"of shop.{name}, and a change" in fails(mirror, "check", *WHERE)
+    new.command("collMod", name, **change)
+    mirror.start().following().finish()
+
+
+def test_a_firm_returns_from_a_set_that_has_replaced_collections(sets, make_mirror):
+    """KB1532"""
+    old, new = (each.client.shop for each in sets)
+    old.others.insert_one({"firm": 1})
+    move(make_mirror, *sets, *WHERE)
+    new.others.drop()
+    replace = [{"$skip": 1}, {"$out": "c"}]
+    new.c.aggregate(replace)
+    back = make_mirror(*sets[::-1], *WHERE).start().following()
+    back.stop()
+    new.c.aggregate(replace)
+    assert back.start().exit_code() == 1
+    back.command("abort", "--discard")
+    back.start().following().finish()
+    assert documents(old.c, FIRM) == documents(new.c)
+    assert (old.c.count_documents({}), old.others.count_documents({})) == (8, 1)
+
+
+@pytest.mark.parametrize("renamed", [0, 1], ids=["old", "new"])
+@pytest.mark.parametrize("remedy", ["rename", "create"])
+def test_a_way_back_revives_nothing_under_another_name(sets, make_mirror, renamed, remedy):
+    """KB1534"""
+    shops = old, new = [each.client.shop for each in sets]
+    move(make_mirror, *sets, *WHERE)
+    new.c.delete_one({"_id": 0})
+    shops[renamed].c.rename("d")
+    back = make_mirror(*sets[::-1], *WHERE)
+    assert back.start().exit_code() == 1
+    assert "has old documents of this firm" in back.log()
+    if remedy == "rename":
+        shops[1 - renamed].c.rename("d")
+    else:
+        new.create_collection("c" if renamed else "d")
+    back.start().following().finish()
+    for name in "cd":
+        assert documents(old[name], FIRM) == documents(new[name])
+
+
+@pytest.mark.parametrize("source_answers", [True, False])
+def test_a_discarded_move_can_begin_again(sets, make_mirror, source_answers):
+    """KB1535"""
+    old, new = (each.client.shop for each in sets)
+    old.c.create_index(["firm", "_id"], unique=True)
+    mirror = make_mirror(*sets, *WHERE).start().following()
+    if source_answers:
+        mirror.command("abort", "--discard")
+        assert new.c.index_information() == old.c.index_information()
+    else:
+        said = make_mirror(sets[1], sets[1]).command("abort", "--discard", "--accept-data-loss")
+        assert "shop.c may not be unique" in said.stdout
+    assert mirror.exit_code() == 1
+    mirror.start().following().finish()
+    assert new.c.index_information() == old.c.index_information()
+
+
+def test_a_filter_that_names_a_departed_firm_in_each_clause_is_refused(sets, make_mirror):
+    """KB1540"""
+    move(make_mirror, *sets, *WHERE).command("remove", *WHERE)
+    c, update = sets[0].client.shop.c, {"$set": {"paid": True}}
+    either = {"$or": [{"a": 1, **FIRM}, {"b": 1, **FIRM}]}
+    for where in (either, {"c": 1, **either}, {"firm": {"$in": [42, 42.0]}}):
+        with refused(BLOCKED):
+            c.update_many(where, update)
+    for where in ({"$or": [{"a": 1, **FIRM}, {"firm": 43}]}, {"firm": {"$in": [42, 43]}}):
+        assert c.update_many(where, update).matched_count == 5
+    assert c.update_many({"$nor": [FIRM]}, update).matched_count == 5

@@ -1,0 +1,170 @@
+"""A request that reaches a MongoDB target late changes no live data."""
+
+import contextlib
+import signal
+import threading
+
+import pytest
+from bson import decode_iter
+from harness import TIMEOUT, wait_until
+from mirror_tools import BODY_OFFSET, assert_equal, watched_mirror
+from mongodb import WITH_FAIL_POINTS, MongoSet, fail_point
+from raw_wire import ask
+from relay import relay
+from write_blocks import fails, lift_by_hand, move
+
+
+class Network:
+    """Holds the first command to a set that `is_late`. Call `deliver` to let it arrive."""
+
+    def __init__(self, is_late):
+        self.is_late = is_late
+        self.held, self.released, self.arrived = (threading.Event() for _ in range(3))
+
+    def answer(self, request, forward):
+        if self.held.is_set() or not self.is_late(next(decode_iter(request[BODY_OFFSET:]))):
+            return forward(request)
+        self.held.set()
+        self.released.wait(TIMEOUT)
+        reply = forward(request)
+        self.arrived.set()
+        return reply
+
+    def deliver(self):
+        self.released.set()
+        assert self.arrived.wait(TIMEOUT)
+
+
+@contextlib.contextmanager
+def slow_mirror(make_mirror, source, target, is_late):
+    network = Network(is_late)
+    with relay(target.members[0], network.answer) as address:
+        uris = (source.uri, f"mongodb://{address}/?directConnection=true")
+        with contextlib.closing(make_mirror(source, target, uris=uris)) as mirror:
+            try:
+                yield mirror.start().following(), network
+            finally:
+                network.released.set()
+
+
+def removes_c(command):
+    return command.get("drop") == "c" or command.get("renameCollection") == "shop.c"
+
+
+@pytest.fixture
+def sets(make_set):
+    source, target = make_set(1, name="old"), make_set(1, WITH_FAIL_POINTS, kind=MongoSet)
+    source.client.shop.c.insert_one({"_id": 1, "n": 1})
+    return source, target
+
+
+def test_a_replaced_runs_drop_spares_the_next_copy(sets, make_mirror):
+    """KB1530"""
+    source, target = sets
+    with slow_mirror(make_mirror, *sets, removes_c) as (first, network):
+        source.client.shop.c.aggregate([{"$out": "c"}])
+        assert network.held.wait(TIMEOUT)
+        first.kill()
+        move(make_mirror, *sets)
+        network.deliver()
+    assert target.client.shop.c.find_one()
+
+
+CHANGES = {
+    "create": (
+        lambda db: db.create_collection("view", viewOn="c"),
+        lambda db: db.view.drop(),
+    ),
+    "collMod": (
+        lambda db: db.command("collMod", "c", validator={"n": 1}),
+        lambda db: db.command("collMod", "c", validator={"n": {"$gt": 0}}),
+    ),
+    "renameCollection": (lambda db: db.c.rename("d"), lambda db: db.d.rename("c")),
+    "createIndexes": (lambda db: db.c.create_index("n"), lambda db: db.c.drop_index("n_1")),
+}
+
+
+@pytest.mark.parametrize("verb", CHANGES)
+def test_no_finish_passes_while_a_change_may_still_arrive(sets, make_mirror, verb):
+    """KB1541"""
+    change, undo = CHANGES[verb]
+    usual = {"validationLevel": "strict", "validationAction": "error"}  # MongoDB then lists them.
+    sets[0].client.shop.command("collMod", "c", validator={"n": {"$gte": 0}}, **usual)
+    armed = threading.Event()
+    with slow_mirror(make_mirror, *sets, lambda c: armed.is_set() and verb in c) as (
+        first,
+        network,
+    ):
+        armed.set()
+        change(sets[0].client.shop)
+        assert network.held.wait(TIMEOUT)
+        first.kill()
+        undo(sets[0].client.shop)
+        second = make_mirror(*sets).start().following()
+        assert f"has not answered the mirror's {verb}" in fails(second, "finish")
+        network.deliver()
+        second.finish()
+    assert_equal(second)
+
+
+def test_an_operator_can_vouch_that_a_change_is_lost(sets, make_mirror):
+    with slow_mirror(make_mirror, *sets, lambda c: c.get("create") == "d") as (first, network):
+        sets[0].client.shop.d.insert_one({})
+        assert network.held.wait(TIMEOUT)
+        first.kill()
+        second = make_mirror(*sets).start().following()
+        second.command("finish", "--accept", "late-change", "--max-pause-seconds", TIMEOUT)
+
+
+def test_a_run_that_froze_after_its_change_arrived_holds_up_no_finish(sets, make_mirror):
+    source, target = sets
+    first = make_mirror(*sets).start().following()
+    with fail_point(target, "hangAfterInitializingIndexBuild") as reached:
+        source.client.shop.c.create_index("n")
+        reached()
+        first.process.send_signal(signal.SIGSTOP)
+    assert_equal(move(make_mirror, *sets))
+
+
+def forget_sessions(mongodb):
+    """As MongoDB does after half an hour."""
+    everything = {"delete": "transactions", "deletes": [{"q": {}, "limit": 0}]}
+    assert ask(mongodb.members[0], everything, "config")["n"]  # It must be sent in no session.
+
+
+def test_a_frozen_run_writes_nothing_once_its_sessions_have_lapsed(sets, make_mirror):
+    """KB1538"""
+    source, target = sets
+    armed, frozen = threading.Event(), threading.Event()
+
+    def before(command):
+        if armed.is_set() and not frozen.is_set() and command.get("find") == "c":
+            first.process.send_signal(signal.SIGSTOP)
+            frozen.set()
+
+    with watched_mirror(make_mirror, *sets, before) as first:
+        wait_until(target.client.shop.c.find_one)
+        armed.set()
+        source.client.shop.c.update_one({}, {"$set": {"n": 2}})
+        assert frozen.wait(TIMEOUT)
+        move(make_mirror, *sets)
+        target.client.shop.c.update_one({}, {"$set": {"n": 3}})
+        forget_sessions(target)
+        first.process.send_signal(signal.SIGCONT)
+        assert first.exit_code() == 1
+    assert target.client.shop.c.find_one()["n"] == 3
+
+
+def test_a_way_backs_late_drop_leaves_live_mongodb_alone(make_set, make_mirror):
+    """KB1251"""
+    old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
+    move(make_mirror, old, new)
+    with slow_mirror(make_mirror, new, old, removes_c) as (back, network):
+        new.client.shop.c.drop()
+        assert network.held.wait(TIMEOUT)
+        lift_by_hand(old)
+        old.client.shop.c.insert_one({})
+        network.deliver()
+        assert back.exit_code() == 1
+    assert old.client.shop.c.count_documents({}) == 2
