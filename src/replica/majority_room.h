@@ -29,8 +29,8 @@ class MajorityRoom {
   uint64_t counted() const { return counted_; }
 
   // `counted` was read before the log ended at `last`. One thread at a time.
-  void Update(std::span<const MemberStatus> members, const Room& own, uint64_t counted,
-              Position last);
+  void Update(std::span<const MemberStatus> members, const MemberId& self, const Room& own,
+              uint64_t counted, Position last);
 
  private:
   uint64_t CountedThrough(Position position) const;

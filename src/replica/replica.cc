@@ -86,7 +86,7 @@ std::optional<Error> Replica::RefusalToGrow() const {
   return NearlyFull("it takes no inserts or updates: delete or drop data, or add space");
 }
 
-Room Replica::room() const { return driver_->tracker_.room_of_majority(); }
+MajorityRoom& Replica::majority_room() { return driver_->tracker_.majority_room(); }
 
 int Replica::set_version() const { return std::max<int>(driver_->set_version_, kSetVersion6); }
 

@@ -33,6 +33,7 @@ class Log;
 
 namespace underway::replica {
 
+class MajorityRoom;
 // The first bytes that a member sends on a connection, before any TLS. As a MongoDB message length
 // they would be past the limit.
 inline constexpr std::string_view kPeerMagic = "UWPR";
@@ -75,7 +76,7 @@ class Replica {
   bool Congested() const;
   // The error for a write that may add data, while the disks are nearly full. One atomic load.
   std::optional<Error> RefusalToGrow() const;
-  Room room() const;  // See RoomOfMajority.
+  MajorityRoom& majority_room();
   // The set version: what every member reads. It is replicated, and never falls. One atomic load.
   int set_version() const;
   // Whether every member reads the entries and messages of `version`. One atomic load.

@@ -112,7 +112,7 @@ void StatusTracker::ReportAside(std::string reason) {
 void StatusTracker::ReportRoom(const Room& room, uint64_t counted, Position last) {
   const std::lock_guard lock(mutex_);
   room_ = room;
-  majority_room_.Update(status_.members, room, counted, last);
+  majority_room_.Update(status_.members, options_.self, room, counted, last);
 }
 
 std::string StatusTracker::AsideReason() const {

@@ -41,7 +41,6 @@ class StatusTracker {
   void NoteStoreHistory(const History& history) { store_history_ = history; }
   // See SetIsFull. Any thread.
   bool set_is_full() const { return set_is_full_; }
-  Room room_of_majority() const { return majority_room_.reported(); }
   MajorityRoom& majority_room() { return majority_room_; }
   const MajorityClock& clock() const { return clock_; }
 

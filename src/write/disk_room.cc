@@ -8,15 +8,17 @@
 namespace underway::write {
 namespace {
 
+// The members' margins have room for one such write, if no more than the second figure is entries.
 constexpr uint64_t kSmallGrowthBytes = 4 << 20;
-// The members' margins go by the size of the log, and so cover no more than this of entries.
 constexpr uint64_t kSmallEntryBytes = 64 << 10;
+// Such a write takes no lock, and does not wait behind a large one that is not logged yet.
+constexpr uint64_t kTinyBytes = 64 << 10;
 // Such deletes pass on any disk, since nothing else could free it.
 constexpr uint64_t kSmallDeleteBytes = 1 << 20;
 constexpr uint64_t kSmallCopyBytes = 1 << 10;
-constexpr auto kReportDelay = std::chrono::seconds(1);
-// A report shows index entries only once they are applied.
-constexpr auto kEntriesDelay = std::chrono::seconds(8);
+// A statement that has had to wait looks for its documents again.
+constexpr auto kLongestRetry = std::chrono::seconds(3);
+constexpr auto kCopyPeriod = std::chrono::seconds(1);
 
 // Such a delete cannot be made smaller, so it takes the room of several seconds.
 bool Overdraws(const Footprint& write, const replica::Room& room) {
@@ -28,8 +30,8 @@ bool Fits(const Footprint& write, const Footprint& others, const replica::Room& 
     return own <= small || own + more <= most;
   };
   if (write.grows) {
-    const uint64_t small = write.entry_bytes <= kSmallEntryBytes ? kSmallGrowthBytes : 0;
-    return within(write.bytes, others.bytes, small, room.writes);
+    const bool alone = others.bytes == 0 && write.entry_bytes <= kSmallEntryBytes;
+    return within(write.bytes, others.bytes, alone ? kSmallGrowthBytes : 0, room.writes);
   }
   return within(write.bytes, others.bytes, kSmallDeleteBytes, room.deletes) &&
          within(write.copies, others.copies, kSmallCopyBytes,
@@ -46,28 +48,56 @@ std::optional<Error> RefusalFor(const Footprint& write, const replica::Room& roo
                   (write.bytes >> 20) + 1, write.grows ? "write" : "delete"));
 }
 
-std::optional<Error> DiskRoom::Admit(const Footprint& write, const replica::Room& room) {
-  if (Fits(write, {}, {0, 0, 0})) return std::nullopt;
+std::optional<Error> DiskRoom::Admit(const Footprint& write, Hold& hold) {
+  CHECK(!hold);
+  // New entries take as much again for their compaction. For documents, the log stands in.
+  const uint64_t counted = write.bytes + (write.grows ? write.entry_bytes : 0);
+  const bool tiny = write.bytes <= kTinyBytes && (write.grows || write.copies <= kSmallCopyBytes);
+  std::unique_lock lock(mutex_, std::defer_lock);
+  if (!tiny) lock.lock();
+  Footprint others{.bytes = majority_.Unreported(write.grows)};
+  const replica::Room room = majority_.reported();
   if (auto refusal = RefusalFor(write, room)) return refusal;
-  const std::lock_guard lock(mutex_);
+  if (tiny) {
+    if (!Fits(write, others, room)) throw Wait{0, "waiting for disk space"};
+    majority_.Count(counted);
+    return std::nullopt;
+  }
   const Deadline now = Clock::now();
-  for (; !admitted_.empty() && admitted_.begin()->first <= now;
-       admitted_.erase(admitted_.begin())) {
-    sum_.bytes -= admitted_.begin()->second.bytes;
-    sum_.copies -= admitted_.begin()->second.copies;
+  for (; !recent_copies_.empty() && recent_copies_.front().first <= now;
+       recent_copies_.pop_front()) {
+    copy_bytes_ -= recent_copies_.front().second;
   }
-  if (!Fits(write, sum_, room)) throw Wait{0, "waiting for disk space"};
-  Footprint counted = write;
-  if (Overdraws(write, room)) {
-    if (now < overdrawn_until_) throw Wait{0, "waiting for disk space"};
-    overdrawn_until_ = now + kReportDelay * static_cast<int64_t>(write.copies / room.copies);
-    counted.copies = 0;  // Smaller deletes go on meanwhile.
+  const bool goes_first = write.grows && (now >= wanted_until_ || write.bytes >= wanted_bytes_);
+  others += {held_bytes_ + (write.grows && !goes_first ? wanted_bytes_ : 0), copy_bytes_};
+  const bool fits = Fits(write, others, room);
+  if (goes_first) {
+    wanted_bytes_ = fits ? 0 : write.bytes;
+    wanted_until_ = now + kLongestRetry;
   }
-  admitted_.emplace(
-      now + (write.grows && write.entry_bytes > kSmallEntryBytes ? kEntriesDelay : kReportDelay),
-      counted);
-  sum_ += counted;
+  if (!fits) throw Wait{0, "waiting for disk space"};
+  if (!write.grows && write.copies > kSmallCopyBytes) CountCopies(write, room);
+  held_bytes_ += counted;
+  hold = Hold(this, {counted});
   return std::nullopt;
+}
+
+void DiskRoom::CountCopies(const Footprint& write, const replica::Room& room) {
+  const Deadline now = Clock::now();
+  if (!Overdraws(write, room)) {
+    recent_copies_.emplace_back(now + kCopyPeriod, write.copies);
+    copy_bytes_ += write.copies;
+    return;
+  }
+  // Smaller deletes go on meanwhile.
+  if (now < overdrawn_until_) throw Wait{0, "waiting for disk space"};
+  overdrawn_until_ = now + kCopyPeriod * static_cast<int64_t>(write.copies / room.copies);
+}
+
+void DiskRoom::Release::operator()(DiskRoom* room) const {
+  const std::lock_guard lock(room->mutex_);
+  room->majority_.Count(bytes);
+  room->held_bytes_ -= bytes;
 }
 
 }  // namespace underway::write

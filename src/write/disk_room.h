@@ -1,17 +1,18 @@
 // The leader's check, by bytes, that a majority's disks can take a write. Thread-safe.
 //
-// An entry cannot be taken back, so the check comes before a write's first. It leaves the members'
-// margins for small writes, which Replica::RefusalToGrow stops in time.
+// An entry cannot be taken back, so the check comes before a write's first. A write then counts
+// until the members' reports show it, which is once they have applied it.
 #pragma once
 
 #include <cstdint>
-#include <map>
+#include <deque>
+#include <memory>
 #include <mutex>
 #include <optional>
 
 #include "base/error.h"
 #include "base/types.h"
-#include "replica/status.h"
+#include "replica/majority_room.h"
 
 namespace underway::write {
 
@@ -38,14 +39,30 @@ std::optional<Error> RefusalFor(const Footprint& write, const replica::Room& roo
 
 class DiskRoom {
  public:
-  // Refuses the write, or counts it until the members' reports do. Throws Wait if only the other
-  // writes that it counts are in the way.
-  std::optional<Error> Admit(const Footprint& write, const replica::Room& room);
+  struct Release {
+    uint64_t bytes;
+    void operator()(DiskRoom* room) const;
+  };
+  // Keeps the room of an admitted write. It must last until the write is logged or given up.
+  using Hold = std::unique_ptr<DiskRoom, Release>;
+
+  explicit DiskRoom(replica::MajorityRoom& majority) : majority_(majority) {}
+
+  // Refuses the write, or fills `hold`. Throws Wait if only other writes are in the way.
+  std::optional<Error> Admit(const Footprint& write, Hold& hold);
 
  private:
+  void CountCopies(const Footprint& write, const replica::Room& room);
+
+  replica::MajorityRoom& majority_;
   std::mutex mutex_;
-  std::multimap<Deadline, Footprint> admitted_;
-  Footprint sum_;
+  uint64_t held_bytes_ = 0;
+  // Of the largest write that has lately had to wait. Smaller ones leave it that room.
+  uint64_t wanted_bytes_ = 0;
+  Deadline wanted_until_;
+  // The copies of the last second, since their room is a rate.
+  std::deque<std::pair<Deadline, uint64_t>> recent_copies_;
+  uint64_t copy_bytes_ = 0;
   Deadline overdrawn_until_;  // By a document whose copies are more than a second's room.
 };
 

@@ -305,9 +305,10 @@ void Execution::AwaitRoom() {
   }
 }
 
-void Execution::RequireDiskRoom(const Footprint& write, size_t statements) {
-  const std::optional<Error> refusal = services_.Admit(write);
-  if (!refusal) return;
+DiskRoom::Hold Execution::RequireDiskRoom(const Footprint& write, size_t statements) {
+  DiskRoom::Hold hold;
+  const std::optional<Error> refusal = services_.disk_room.Admit(write, hold);
+  if (!refusal) return hold;
   if (statements <= 1) throw Error(*refusal);
   batch_limit_ = statements / 2;
   throw Wait{0, "waiting for disk space"};
@@ -426,7 +427,7 @@ bool Execution::Step(Draft* offered) {
     return false;
   }
   StageResults(draft, results);
-  RequireDiskRoom(draft.footprint());
+  const DiskRoom::Hold room = RequireDiskRoom(draft.footprint());
   Hold();  // Until OnLogged or OnLost.
   outcome_.results = std::move(results);
   return true;
@@ -557,7 +558,7 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
 void Execution::StepLarge(Planned& planned) {
   Draft draft(services_.sequencer, term_, request_.ns, request_.caller.get());
   if (!Refresh(draft, planned, false)) return;
-  RequireDiskRoom(planned.selection->footprint(request_.verb));
+  const DiskRoom::Hold room = RequireDiskRoom(planned.selection->footprint(request_.verb));
   PieceWriter piece_writer(services_, draft.basis(), operation_);
   for (size_t last = SIZE_MAX, left = 0;
        (left = planned.selection->unsent_weight()) > Pacer::kShortEntry && left < last / 2;
@@ -607,7 +608,7 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
       (draft.PatchedBytes() > kMaxPatchedBesideSmall && services_.small_requests.Recent());
   const bool in_pieces = may_use_pieces && large && MayUsePieces();
   if (in_pieces && !in_large_pool_) throw NeedsLargePool{};
-  RequireDiskRoom(draft.footprint(in_pieces), results.size());
+  const DiskRoom::Hold room = RequireDiskRoom(draft.footprint(in_pieces), results.size());
   if (in_pieces) {
     piece_writer = std::make_unique<PieceWriter>(services_, draft.basis(), operation_);
     draft.SendAhead(*piece_writer);

@@ -57,7 +57,7 @@ class Execution final : public Resumable {
   Outcome Failure(Error error) const;
   void RequireClient() const;
   void AwaitRoom();
-  void RequireDiskRoom(const Footprint& write, size_t statements = 1);
+  [[nodiscard]] DiskRoom::Hold RequireDiskRoom(const Footprint& write, size_t statements = 1);
   void StepWithPermit();
   bool Advance(Draft* offered);
   bool Step(Draft* offered);

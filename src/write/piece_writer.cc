@@ -112,7 +112,8 @@ void PieceWriter::AwaitRoom() {
   // Others may have filled the disks since the change began, and its documents are still to come.
   const Footprint to_come{.bytes = item_bytes_ - items_->size() * kItemOverheadBytes,
                           .grows = true};
-  if (auto refusal = RefusalFor(to_come, {.writes = replica.room().deletes})) throw Error(*refusal);
+  if (auto refusal = RefusalFor(to_come, {.writes = replica.majority_room().reported().deletes}))
+    throw Error(*refusal);
   while (const auto position =
              pacer_.Blocker(replica.applied(), 1 + services_.large_pool.queued())) {
     const auto ended = std::make_shared<std::promise<std::optional<Error>>>();

@@ -387,7 +387,8 @@ void Selection::Totals::Add(const Proposal& proposal, int64_t times) {
 Footprint Selection::footprint(Verb verb) const {
   const uint64_t details = 2 * totals_.detail_bytes;
   return {3 * totals_.document_bytes + 2 * totals_.old_fields_bytes + totals_.entry_bytes + details,
-          rules_->collection().keeps_images ? details : 0, verb != Verb::kDelete};
+          rules_->collection().keeps_images ? details : 0, verb != Verb::kDelete, matches_.size(),
+          totals_.entry_bytes};
 }
 
 Selection::Matches::const_iterator Selection::Choice() const {

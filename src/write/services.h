@@ -36,9 +36,10 @@ struct Services {
   std::optional<Error> RefusalOf(Verb verb) const {
     return verb == Verb::kDelete ? std::nullopt : replica.RefusalToGrow();
   }
-  // The same once its size is known. See DiskRoom::Admit.
+  // The same once its size is known, for a write that is logged at once. See DiskRoom::Admit.
   std::optional<Error> Admit(const Footprint& write) {
-    return disk_room.Admit(write, replica.room());
+    DiskRoom::Hold hold;
+    return disk_room.Admit(write, hold);
   }
 
   store::Store& store;
@@ -50,7 +51,7 @@ struct Services {
   ChangeQueue changes{*this};
   StatementJobs statement_jobs{*this};
   StatementTurns statement_turns;
-  DiskRoom disk_room;
+  DiskRoom disk_room{replica.majority_room()};
   Transactions transactions{*this};
   Pinner pinner{*this};
   SmallRequests small_requests;

@@ -366,7 +366,8 @@ std::optional<Position> Transaction::Commit(const Retry& retry, const Caller* ca
   Footprint footprint;
   for (const Draft& draft : drafts) footprint += draft.footprint();
   std::optional<Error> refusal = footprint.grows ? services_.replica.RefusalToGrow() : std::nullopt;
-  if (!refusal) refusal = services_.Admit(footprint);
+  DiskRoom::Hold room;
+  if (!refusal) refusal = services_.disk_room.Admit(footprint, room);
   if (refusal) throw Error(*refusal);
   const Sequenced sequenced = Draft::SubmitTogether(drafts, retry.session, retry.txn_number);
   was_outrun_ |= sequenced.verdict == Verdict::kOutrun;

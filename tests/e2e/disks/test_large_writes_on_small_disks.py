@@ -1,12 +1,14 @@
 """A write that the disks cannot hold is refused before it logs anything."""
 
 import os
+import subprocess
 
 import pytest
 from harness import underway, wait_until
 from own_disk import OUT_OF_DISK_SPACE, fill, own_disk, refuses_inserts
+from pymongo.collection import Collection
 from pymongo.errors import OperationFailure
-from replica_tools import FaultyDisk
+from replica_tools import FaultyDisk, await_log
 from statement_tools import SMALL_ATOMIC, load, running
 
 
@@ -76,7 +78,8 @@ def test_a_delete_whose_images_do_not_fit_is_refused_and_a_smaller_one_runs(make
         shop.scans.drop()
 
 
-def test_one_large_document_with_images_can_be_deleted_from_a_full_disk(make_set):
+@pytest.mark.parametrize("delete", [Collection.delete_one, Collection.delete_many])
+def test_one_large_document_with_images_can_be_deleted_from_a_full_disk(make_set, delete):
     members = make_set(1, ["--cache-mb", 16], start=False)
     [member] = members.members
     with own_disk(member, 500):
@@ -89,7 +92,8 @@ def test_one_large_document_with_images_can_be_deleted_from_a_full_disk(make_set
         fill(member.dir / "other")
         shop = member.client.shop
         wait_until(lambda: refuses_inserts(shop.scans), "a refusal")
-        wait_until(lambda: shop.scans.delete_one({"_id": 0}).deleted_count, "the delete to pass")
+        which = {"_id": 0 if delete is Collection.delete_one else {"$lt": 1}}
+        wait_until(lambda: delete(shop.scans, which).deleted_count, "the delete to pass")
 
 
 @pytest.fixture
@@ -139,3 +143,21 @@ def test_a_delete_job_whose_sort_has_no_room_walks_by_id(lone):
     fill_disk()
     deleted = shop.long_ids.delete_many({"n": {"$gte": 0}}, hint="n_1", comment="runAsJob")
     assert deleted.deleted_count == 7000
+
+
+def test_a_member_that_is_behind_waits_for_the_room_of_large_index_entries(make_set):
+    members = make_set(3, ["--cache-mb", 16], start=False)
+    small = members.members[2]
+    with own_disk(small, 60):
+        members.start().client.shop.c.create_index(["tags", "title"])
+        members.wait_until_caught_up()
+        small.stop()
+        for _ in range(50):  # Each has 11 KB, and 2 MB of entries.
+            tags = [int.from_bytes(os.urandom(3), "big") for _ in range(1000)]
+            members.client.shop.c.insert_one({"tags": tags, "title": os.urandom(1000).hex()})
+        small.start()
+        await_log(small, "No space left")  # For a compaction, which can be put off.
+        await_measurement(members.leader())
+        subprocess.run(["mount", "-o", "remount,size=500m", small.dir], check=True)
+        assert small.running and "takes no more changes" not in small.log()
+        members.wait_until_caught_up()

@@ -9,24 +9,76 @@ namespace {
 
 constexpr uint64_t kMiB = 1 << 20;
 
-TEST(DiskRoomTest, AWriteWaitsForTheReportsOfThoseBeforeIt) {
-  const replica::Room room{.writes = 100 * kMiB};
-  DiskRoom disks;
-  EXPECT_TRUE(disks.Admit({.bytes = 101 * kMiB, .grows = true}, room));
-  const auto admit_many = [&] {
-    for (int i = 0; i < 100; ++i)
-      EXPECT_FALSE(disks.Admit({.bytes = 60 * kMiB, .grows = true}, room));
-  };
-  EXPECT_THROW(admit_many(), Wait);
+// A leader and two followers, each with 100 MiB of room.
+class AdmissionTest : public testing::Test {
+ protected:
+  AdmissionTest() {
+    for (const char* id : {"a", "b", "c"}) {
+      members_.push_back({.id = id, .reachable = true, .room = {{.writes = 100 * kMiB}}});
+    }
+    Report();
+  }
+
+  void Report() { majority_.Update(members_, "a", *members_[0].room, majority_.counted(), last_); }
+
+  // Logs such writes until one must wait, and returns how many.
+  int LogAll(const Footprint& write) {
+    for (int count = 0; count < 10'000; ++count, ++last_) {
+      try {
+        DiskRoom::Hold hold;
+        EXPECT_FALSE(disks_.Admit(write, hold));
+      } catch (const Wait&) {
+        return count;
+      }
+    }
+    return -1;
+  }
+
+  std::vector<replica::MemberStatus> members_;
+  Position last_ = 1;
+  replica::MajorityRoom majority_;
+  DiskRoom disks_{majority_};
+};
+
+TEST_F(AdmissionTest, AWriteWaitsForTheReportsOfThoseBeforeIt) {
+  DiskRoom::Hold hold;
+  EXPECT_TRUE(disks_.Admit({.bytes = 101 * kMiB, .grows = true}, hold));
+  EXPECT_FALSE(disks_.Admit({.bytes = 60 * kMiB, .grows = true}, hold));
+  Report();
+  EXPECT_EQ(LogAll({.bytes = 60 * kMiB, .grows = true}), 0);
+  EXPECT_EQ(LogAll({.bytes = 50 << 10, .grows = true}), 2048);
 }
 
-TEST(DiskRoomTest, SmallWritesWithLargeIndexEntriesAddUp) {
-  DiskRoom disks;
-  const auto admit_many = [&] {
-    for (int i = 0; i < 1000; ++i)
-      disks.Admit({.bytes = kMiB, .grows = true, .entry_bytes = kMiB}, {.writes = 10 * kMiB});
-  };
-  EXPECT_THROW(admit_many(), Wait);
+TEST_F(AdmissionTest, AWriteCountsUntilAMajorityWithRoomHaveAppliedIt) {
+  const Footprint write{.bytes = kMiB, .grows = true, .entry_bytes = kMiB};
+  EXPECT_EQ(LogAll(write), 50);
+  members_[0].room->applied = last_;
+  Report();
+  EXPECT_EQ(LogAll(write), 0);
+  members_[1].room = {.writes = 0, .applied = last_};
+  Report();
+  EXPECT_EQ(LogAll(write), 0);
+  members_[2].room = {.writes = 20 * kMiB, .applied = last_};
+  Report();
+  EXPECT_EQ(LogAll(write), 10);
+}
+
+TEST_F(AdmissionTest, SmallerWritesLeaveItsRoomToOneThatWaits) {
+  DiskRoom::Hold hold;
+  EXPECT_FALSE(disks_.Admit({.bytes = 30 * kMiB, .grows = true}, hold));
+  EXPECT_EQ(LogAll({.bytes = 80 * kMiB, .grows = true}), 0);
+  EXPECT_EQ(LogAll({.bytes = kMiB, .grows = true}), 0);
+}
+
+TEST_F(AdmissionTest, AFullLeaderDoesNotTakeOlderMembersWithRoomForFull) {
+  members_[0].room = {0, 0, 0};
+  members_[1].room = members_[2].room = std::nullopt;
+  Report();
+  EXPECT_GT(LogAll({.bytes = 10 * kMiB, .grows = true}), 0);
+  members_[1].short_of_space = true;
+  Report();
+  DiskRoom::Hold hold;
+  EXPECT_TRUE(disks_.Admit({.bytes = 10 * kMiB, .grows = true}, hold));
 }
 
 TEST(DiskRoomTest, OnlyASmallDeleteWithoutCopiesPassesOnAnyDisk) {
