@@ -12,6 +12,7 @@
 #include "base/coding.h"
 #include "base/memory_account.h"
 #include "collation/ascii_keys.h"
+#include "collation/costly_keys.h"
 #include "collation/work.h"
 
 namespace underway::collation {
@@ -136,6 +137,10 @@ void Collator::AppendSortKey(std::string_view text, std::string& out) const {
   u_strFromUTF8WithSub(wide.data(), bytes + 1, &length, text.data(), bytes, kReplacement, nullptr,
                        &status);
   CHECK(U_SUCCESS(status));
+  if (Unlimited::on() && text.size() > kMaxMarkRun / 2 && Work(text) >= kRefusedWork) {
+    return void(out +=
+                CostlyKey(icu_.get(), spec_.bytes(), {wide.data(), static_cast<size_t>(length)}));
+  }
   const size_t start = out.size();
   const auto write = [&](int32_t room) {
     charge(start + room);

@@ -27,8 +27,9 @@ size_t Work(bson::Value value);
 
 Error TooManyMarksError();
 
-// While one exists, this thread's comparisons and keys cannot fail and are charged to no request.
-// It is for the entries of an index, which must be the same whoever makes them.
+// While one exists, this thread's comparisons and keys are never refused, and are charged to no
+// request. It is for the entries of an index, which must be the same whoever makes them. Only the
+// wait for a key that would have been refused can end early: see costly_keys.h.
 class Unlimited {
  public:
   explicit Unlimited(bool on = true) : outer_(std::exchange(on_, on_ || on)) {}

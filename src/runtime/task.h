@@ -49,6 +49,7 @@ class Task {
 
   Scheduler& scheduler() const { return scheduler_; }
   Priority priority() const { return priority_; }
+  bool cancelled() const { return options_.cancelled && options_.cancelled(); }
   bool copies_data() const { return options_.copies_data; }
   bool DiskIsLimited(Direction direction) const {
     return scheduler_.disk_rate(direction) != kUnlimited;

@@ -9,7 +9,7 @@ import pytest
 from harness import BINARY, wait_until
 from limits.test_costly_entries import MARKS, peak_mib, processor_seconds
 from old_directories import FLAGS
-from pymongo.errors import PyMongoError
+from pymongo.errors import DuplicateKeyError, PyMongoError
 
 # Release 0.3.1, killed just after it inserted {t: 60,000 bytes, a: 1,000 numbers} into shop.c,
 # which has four indexes that begin with {t: 1, a: 1}.
@@ -79,3 +79,18 @@ def test_a_set_whose_log_has_a_run_of_marks_starts_and_can_delete_it(make_set, r
     assert shop.c.find_one_and_delete({"_id": 1})["name"] == MARKS
     shop.c.create_index("name", collation=ENGLISH)
     assert shop.command("validate", "c")["valid"]
+
+
+def test_a_logged_insert_of_marks_is_keyed_by_a_job(make_set, release_0_6_0):
+    members = start_old(make_set, release_0_6_0)
+    [member] = members.members
+    shop = members.client.shop
+    shop.c.create_index("name", collation=ENGLISH, unique=True)
+    shop.c.insert_many({"_id": n, "name": f"user {n}"} for n in range(1, 2000))
+    shop.c.insert_one({"_id": 0, "name": MARKS[:6000]})
+    shop = upgrade(members, lambda member: member.kill()).client.shop
+    assert "is too costly for the index name_1" in member.log()
+    wait_until(lambda: "name_1" in shop.c.index_information(), "the index to be built again")
+    assert shop.command("validate", "c")["keysPerIndex"]["name_1"] == 2000
+    with pytest.raises(DuplicateKeyError):
+        shop.c.insert_one({"name": "user 1"})
