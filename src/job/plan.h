@@ -73,10 +73,11 @@ inline coordinator::Turns EveryTurn(const catalog::Catalog& /*catalog*/,
 // What the ledger allows jobs.
 struct DiskRoom {
   static DiskRoom Of(const runtime::DiskLedger& ledger) {
-    return {.bytes = ledger.RoomAtBest(runtime::Claim::kJobs),
-            .in_place_bytes = ledger.RoomInPlace(/*at_best=*/true),
-            .keeps_begun = ledger.RoomAtBest(runtime::Claim::kBegunJobs) > 0,
-            .compaction_bytes = ledger.need(runtime::Claim::kCompactions)};
+    return {
+        .bytes = ledger.RoomAtBest(runtime::Claim::kJobs),
+        .in_place_bytes = ledger.RoomInPlace(/*at_best=*/true),
+        .keeps_begun = ledger.RoomAtBest(runtime::Claim::kBegunJobs) > 0 || ledger.spares_jobs(),
+        .compaction_bytes = ledger.need(runtime::Claim::kCompactions)};
   }
 
   uint64_t bytes = uint64_t{1} << 50;

@@ -15,6 +15,8 @@ using runtime::Pressure;
 constexpr std::chrono::milliseconds kInterval{200};
 constexpr std::chrono::seconds kFreeingInterval{1};
 constexpr std::chrono::seconds kRoomyFreeingInterval{15};
+// Dead data that cannot be freed in this time may need the room of a job that has begun.
+constexpr std::chrono::seconds kLongestSparing{60};
 // Each segment of 64 MiB is an open file, so the log takes a sixteenth of those allowed.
 constexpr uint64_t kBytesPerDescriptor = 4 << 20;
 // A history no longer than this is quick to replay, with its builds.
@@ -162,7 +164,14 @@ void Retention::MeasureSpace(const raft::Status& status, uint64_t counted) {
   tight_ = lacks(Claim::kOldLog);
   room_ = std::max(ledger_.Room(Claim::kOldLog), owed) - owed;
   owed_ = owed;
-  ledger_.SetPressure(is_short ? Pressure::kFull : tight_ ? Pressure::kTight : Pressure::kNone);
+  const bool jobs_at_risk = lacks(Claim::kBegunJobs);
+  if (!jobs_at_risk) jobs_had_room_at_ = Clock::now();
+  const bool spares =
+      ledger_.dead_data_beside_jobs() && Clock::now() < jobs_had_room_at_ + kLongestSparing;
+  ledger_.SetSparesJobs(spares);
+  ledger_.SetPressure(is_short || (jobs_at_risk && spares) ? Pressure::kFull
+                      : tight_                             ? Pressure::kTight
+                                                           : Pressure::kNone);
   // A compaction frees nothing that a checkpoint still links, so it would only use up the room.
   if (is_short) checkpoints_.Limit(ledger_.RoomForCheckpoints());
   if (!tight_ && Clock::now() < freed_at_ + kRoomyFreeingInterval) return;

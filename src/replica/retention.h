@@ -79,6 +79,7 @@ class Retention {
   std::atomic<uint64_t> flushable_bytes_ = FlushableBytes();
   Inflow inflow_;
   Position measured_at_ = kMaxPosition;
+  Deadline jobs_had_room_at_ = Clock::now();
   std::atomic<bool> tight_ = false;  // The disk is short of space, or soon will be.
   uint64_t room_ = 0;                // Before it is.
   std::optional<raft::LogPoint> last_;

@@ -36,7 +36,7 @@ enum class Claim : uint8_t {
 enum class Pressure : uint8_t {
   kNone,
   kTight,  // There is no room for old log.
-  kFull,   // There is none for writes.
+  kFull,   // There is none for writes, or a job would have to start again.
 };
 
 // What an unprivileged process may still write to the disk that holds `path`.
@@ -56,6 +56,13 @@ class DiskLedger {
   // As last measured.
   void SetPressure(Pressure pressure) { pressure_ = pressure; }
   Pressure pressure() const { return pressure_; }
+
+  // Whether a job has begun while there is much dead data, which then gives way first.
+  void SetDeadDataBesideJobs(bool has) { dead_data_beside_jobs_ = has; }
+  bool dead_data_beside_jobs() const { return dead_data_beside_jobs_; }
+  // While that may yet make room, no job that has begun is discarded.
+  void SetSparesJobs(bool spares) { spares_jobs_ = spares; }
+  bool spares_jobs() const { return spares_jobs_; }
 
   // The free bytes, with the reserve, below which `claim` has no room.
   uint64_t Line(Claim claim) const;
@@ -108,6 +115,8 @@ class DiskLedger {
   std::array<Account, kClaims> accounts_;
   std::atomic<uint64_t> largest_table_ = 0;
   std::atomic<Pressure> pressure_ = Pressure::kNone;
+  std::atomic<bool> dead_data_beside_jobs_ = false;
+  std::atomic<bool> spares_jobs_ = false;
   std::mutex reserve_mutex_;
   std::atomic<uint64_t> reserved_ = 0;
   std::atomic<uint64_t> last_wanted_ = 0;

@@ -17,6 +17,27 @@ constexpr uint64_t kLeastPinnedBytes = 4 << 20;
 constexpr auto kSearchInterval = std::chrono::seconds(5);
 constexpr auto kFlushInterval = std::chrono::seconds(5);  // Unless the disk is full.
 
+// About the BSON in the tables of its next copy.
+uint64_t CopiedBytes(const CollectionView& collection) {
+  const Layout& layout = collection.layout();
+  const auto stored = [&](const Copy& copy) {
+    return static_cast<double>(collection.snapshot().StoredBytes(copy.documents().prefix));
+  };
+  const bool whole = layout.next->documents().mode == Mode::kDirect || layout.released();
+  const double share = whole ? 1 : stored(*layout.next) / std::max(stored(layout.live), 1.0);
+  return static_cast<uint64_t>(std::min(share, 1.0) * static_cast<double>(collection.bytes()));
+}
+
+bool Migrates(const CollectionView& collection) {
+  return collection.layout().next || collection.layout().deferral;
+}
+
+bool HasBegunJob(const CollectionView& collection) {
+  return std::ranges::any_of(collection.targets(), [](const BoundTarget& bound) {
+    return !bound.live || bound.target.mode != Mode::kDirect;
+  });
+}
+
 }  // namespace
 
 std::vector<engine::SweptFamily> Sweep::Describe(const Snapshot& snapshot) {
@@ -34,8 +55,9 @@ std::vector<engine::SweptFamily> Sweep::Describe(const Snapshot& snapshot) {
   for (const CollectionView& collection : snapshot.collections()) {
     const Layout& layout = collection.layout();
     *of(layout.live.documents().prefix.family).live_value_bytes += collection.bytes();
-    if (layout.next)
-      *of(layout.next->documents().prefix.family).live_value_bytes += collection.bytes();
+    if (layout.next) {
+      *of(layout.next->documents().prefix.family).live_value_bytes += CopiedBytes(collection);
+    }
     replays |= layout.deferral && layout.deferral->replaying();
   }
   // A replay frees its buffer only by whole tables beneath level 0.
@@ -91,15 +113,29 @@ bool Sweep::Step(const std::function<uint64_t()>& room, Pressure pressure) {
   std::shared_ptr<const Snapshot> snapshot = store_.Current();
   const std::shared_ptr<Database> database = snapshot->database_;
   if (pressure == Pressure::kNone && JobsLackRoom(*snapshot)) pressure = Pressure::kTight;
-  // A job puts off large compactions, and has counted on the room that they would take.
-  const bool rests = pressure != Pressure::kFull && database->postponer().has_jobs();
-  const auto families = rests ? std::vector<engine::SweptFamily>() : Describe(*snapshot);
+  // A migration keeps the tables that it began with, so rewriting those would only take room.
+  const bool rests = pressure != Pressure::kFull && database->postponer().has_jobs() &&
+                     std::ranges::any_of(snapshot->unfinished(), Migrates);
+  const bool has_begun_job = std::ranges::any_of(snapshot->unfinished(), HasBegunJob);
+  std::vector<engine::SweptFamily> families = Describe(*snapshot);
   uint64_t seen_bytes = 0, dropped_at = 0;
   for (const auto& [prefix, since] : reclaimer_.Seen(*database)) {
     seen_bytes += snapshot->StoredBytes(prefix);
     dropped_at = std::max(dropped_at, since);
   }
   snapshot.reset();  // It would be in the way itself.
+
+  const auto wasteful = [&](Pressure under) {
+    return std::ranges::any_of(families, [&](const engine::SweptFamily& family) {
+      return engine::Sweeper::IsWasteful(database->db(), family, under);
+    });
+  };
+  store_.ledger()->SetDeadDataBesideJobs(
+      has_begun_job && (seen_bytes >= kLeastPinnedBytes || wasteful(Pressure::kTight)));
+  if (rests) families.clear();
+  // A compaction that a job has put off holds its tables.
+  std::optional<engine::Postponer::Waiver> waiver;
+  if (database->postponer().has_jobs() && wasteful(pressure)) waiver.emplace(database->postponer());
 
   const auto on_pinned = [&](uint64_t before) {
     const std::lock_guard lock(mutex_);
