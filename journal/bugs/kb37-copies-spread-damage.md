@@ -21,3 +21,19 @@ it is unhealthy, then looks again 0.7 s later, so that two members that meet dam
 
 **Cost.** A copy, a backup and a restore read each table once more, mostly from the kernel's cache. The copy lane has one more request, which
 older donors refuse harmlessly. If every member has a damaged block, no member can be copied and no backup taken.
+
+## The rest: every member damaged
+
+**Found by** the fix above, which left it open.
+
+**How it showed.** With one bad block on each of three members, every backup failed and no member could be copied.
+
+**Cause.** A backup and a repair took all of one member's files, or nothing.
+
+**Fix.** `underway backup` goes on to the other members after a damaged one. If none is whole, it salvages their copies into one new store. With
+`--salvage` it does the same from the directories of stopped members, including stores that were set aside. See `../design/salvage.md`.
+
+**Tests.** `tests/e2e/recovery/test_salvage.py`. Its first test was the expected failure.
+
+**Cost.** A backup that meets damage fetches the rest of that member and keeps it until the end. It then succeeds and names the member, where it
+used to fail. A salvage writes every document and index anew, on one thread.

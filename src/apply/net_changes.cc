@@ -24,6 +24,13 @@ void DeferAsOnePatch(store::DocumentChange change, store::Batch& batch) {
   batch.Change(change);
 }
 
+// See Layout::partial.
+bool IsAbsent(const store::CollectionView& collection, std::string_view id_key) {
+  if (!collection.layout().partial) return false;
+  store::Record stored;
+  return !collection.FindById(id_key, stored);
+}
+
 }  // namespace
 
 store::Totals TotalsOf(const effect::Write& write) {
@@ -41,7 +48,7 @@ store::DocumentChange ChangeOf(const store::CollectionView& collection, std::str
   const bool deletes = write.kind == effect::Kind::kDelete;
   return {.collection = &collection,
           .id_key = id_key,
-          .existed = write.kind != effect::Kind::kInsert,
+          .existed = write.kind != effect::Kind::kInsert && !IsAbsent(collection, id_key),
           .document = deletes ? std::nullopt : std::optional(write.document),
           .old_fields = write.old_fields};
 }
@@ -75,7 +82,9 @@ store::Totals NetChanges::AddWrite(const store::CollectionView& collection, effe
   store::DocumentChange& change = documents_[slot->second];
   if (!write.patch.empty()) {
     const bool deferred = collection.layout().Defers(id_key);
-    if (deferred && DeferPatch(change, fresh, write.patch)) {
+    const bool absent = collection.layout().partial && (fresh ? !change.existed : !change.document);
+    if (absent) change.document.reset();
+    if (absent || (deferred && DeferPatch(change, fresh, write.patch))) {
       return {0, static_cast<int64_t>(effect::PatchedSize(write.patch)) - write.old_bytes};
     }
     write.document = Patched(change, fresh && !deferred, write.patch);

@@ -20,6 +20,8 @@ constexpr size_t kBlockBytes = 1 << 20;                // Stored checksums depen
 constexpr std::chrono::seconds kOverloadPatience{90};  // A member keeps an idle checkpoint longer.
 constexpr std::chrono::milliseconds kOverloadPause{100};
 
+}  // namespace
+
 SavedFile Measure(const fs::path& path, const OnBlock& on_block) {
   std::ifstream in(path, std::ios::binary);
   if (!in) FailErrno("read " + path.string());
@@ -33,8 +35,6 @@ SavedFile Measure(const fs::path& path, const OnBlock& on_block) {
   if (in.bad()) FailErrno("read " + path.string());
   return file;
 }
-
-}  // namespace
 
 bool Matches(const fs::path& path, const SavedFile& file, const OnBlock& on_block) {
   const SavedFile found = Measure(path, on_block);
@@ -84,6 +84,16 @@ bson::Document RemoteCheckpoint::Ask(bson::Builder command) const {
 }
 
 void RemoteCheckpoint::Fetch(size_t number, const fs::path& path, const OnBlock& on_block) {
+  Download(number, path, on_block);
+  try {
+    store::CheckFile(path);
+  } catch (const Error& error) {
+    if (error.code() != Code::kDataCorruptionDetected) throw;
+    throw ReportDamage(number, error);
+  }
+}
+
+void RemoteCheckpoint::Download(size_t number, const fs::path& path, const OnBlock& on_block) {
   SavedFile& file = files_[number];
   replica::MakeDirectory(path.parent_path());
   const auto out = log::Disk::Real().Open(path);
@@ -102,7 +112,6 @@ void RemoteCheckpoint::Fetch(size_t number, const fs::path& path, const OnBlock&
   }
   out->Sync();
   log::Disk::Real().SyncDirectory(path.parent_path());
-  Check(number, path);
   file.checksum = Measure(path, {}).checksum;
 }
 
@@ -112,10 +121,7 @@ void RemoteCheckpoint::KeepOpen() const {
   Ask(std::move(request));
 }
 
-void RemoteCheckpoint::Check(size_t number, const fs::path& path) const try {
-  store::CheckFile(path);
-} catch (const Error& error) {
-  if (error.code() != Code::kDataCorruptionDetected) throw;
+Error RemoteCheckpoint::ReportDamage(size_t number, const Error& damage) const {
   bson::Builder request = Command("closeCheckpoint", id_);
   request.Add("damagedFile", uint64_t{number});
   std::string told = "It checks its own file, and repairs itself if it can";
@@ -124,8 +130,9 @@ void RemoteCheckpoint::Check(size_t number, const fs::path& path) const try {
   } catch (const Error& refusal) {
     told = fmt::format("It has not checked its own file ({})", refusal.what());
   }
-  Fail(Code::kDataCorruptionDetected,
-       "the copy from {} is damaged, and must be taken again: {}. {}", member_, error.what(), told);
+  return {Code::kDataCorruptionDetected,
+          fmt::format("the copy from {} is damaged, and must be taken again: {}. {}", member_,
+                      damage.what(), told)};
 }
 
 }  // namespace underway::archive

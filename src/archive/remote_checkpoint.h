@@ -27,6 +27,8 @@ void Fields(SavedFile& file, auto&& field) {
 // Called with each block that passes. It may throw to give up.
 using OnBlock = std::function<void(std::string_view)>;
 
+// Reads all of `path`, for its size and checksum.
+SavedFile Measure(const std::filesystem::path& path, const OnBlock& on_block = {});
 // Reads all of `path`, and returns whether it has the file's size and checksum.
 bool Matches(const std::filesystem::path& path, const SavedFile& file,
              const OnBlock& on_block = {});
@@ -49,12 +51,15 @@ class RemoteCheckpoint {
   // Durably writes file `number` to `path`, which has its extension, and checks every block.
   // Throws Code::kDataCorruptionDetected for damage, after telling the member.
   void Fetch(size_t number, const std::filesystem::path& path, const OnBlock& on_block);
+  // The same in parts: Download checks only the journey, and ReportDamage ends the checkpoint. It
+  // returns the error that Fetch would throw.
+  void Download(size_t number, const std::filesystem::path& path, const OnBlock& on_block);
+  Error ReportDamage(size_t number, const Error& damage) const;
   // A member drops a checkpoint that it hears nothing of for minutes.
   void KeepOpen() const;
 
  private:
   bson::Document Ask(bson::Builder command) const;
-  void Check(size_t number, const std::filesystem::path& path) const;
 
   client::Client& client_;
   const std::string member_;

@@ -2,12 +2,17 @@
 //
 // A backup is a directory: the files of one checkpoint in store/, and a manifest of their sizes and
 // checksums. The manifest is written last, so a backup without one is known to be unfinished.
+#include <absl/cleanup/cleanup.h>
+#include <fmt/ranges.h>
+
 #include <CLI/CLI.hpp>
 #include <filesystem>
 #include <fstream>
 #include <thread>
 
 #include "archive/remote_checkpoint.h"
+#include "archive/salvage.h"
+#include "base/logging.h"
 #include "bson/record.h"
 #include "cli/archive.h"
 #include "cli/commands.h"
@@ -17,6 +22,7 @@
 #include "log/disk.h"
 #include "member/directory_lock.h"
 #include "member/restore.h"
+#include "member/stopped_members.h"
 #include "replica/copy/manifest.h"
 #include "replica/directory.h"
 #include "replica/log_tail.h"
@@ -69,19 +75,32 @@ std::string_view FlawOf(bson::View opened, int64_t pin, bool last) {
   return last || HasUniqueIndexes(opened) ? "" : "lacks a unique index";
 }
 
-// Another member may do better. Damage is reported instead, since the operator must hear of it.
+bool IsDamage(const Error& error) { return error.code() == Code::kDataCorruptionDetected; }
+
+// Another member may do better.
 bool IsTheMembersFault(const Error& error) {
   const bool is_its_reply = !error.details().empty();
-  return is_its_reply ? error.code() != Code::kDataCorruptionDetected
-                      : client::MayRetry(error) || error.code() == Code::kOperationFailed;
+  return is_its_reply || IsDamage(error) || client::MayRetry(error) ||
+         error.code() == Code::kOperationFailed;
 }
+
+constexpr std::string_view kLacksUniqueIndex =
+    "It is still building a unique index. A restored set holds that collection's writes until it "
+    "has built it.\n";
 
 struct Backup : SetOptions {
   void AddTo(CLI::App& command) {
     command.add_option("directory", directory, "Where to put it; missing or empty")->required();
-    command.add_option("--from", from,
-                       "The member to copy, as it is, even without a leader; else a follower that "
-                       "has every acknowledged write");
+    CLI::Option* one = command.add_option(
+        "--from", from,
+        "The member to copy, as it is, even without a leader; else a follower that has every "
+        "acknowledged write");
+    command
+        .add_option("--salvage", stopped,
+                    "Instead, the directories of a set's stopped members, which may all be damaged")
+        ->excludes(one);
+    command.add_flag("--accept-data-loss", accept_loss,
+                     "If every member is damaged, save what is left even if that is not all");
     key.AddTo(command);
     SetOptions::AddTo(command);
   }
@@ -90,6 +109,15 @@ struct Backup : SetOptions {
     if (fs::exists(directory) && !fs::is_empty(directory)) {
       Fail(Code::kInvalidOptions, "{} is not empty", directory.string());
     }
+    member::KeepFilesPrivate();  // It holds every database, and the users' credentials.
+    const absl::Cleanup tidy = [this] {
+      std::error_code ignored;
+      fs::remove_all(scratch(), ignored);
+    };
+    return stopped.empty() ? FromRunningSet() : FromStoppedMembers();
+  }
+
+  bool FromRunningSet() {
     client::Uri source = Uri();
     const bool chosen = !from.empty();
     if (chosen) {
@@ -102,7 +130,7 @@ struct Backup : SetOptions {
     }
     Client client(source);
     const int64_t pin = chosen ? 0 : client::PinSnapshot(client);
-    const Members members = chosen ? Members{from} : CurrentMembers(client, pin);
+    Members members = chosen ? Members{from} : CurrentMembers(client, pin);
     for (size_t i = 0;; ++i) {
       from = members[i];
       const bool last = i + 1 == members.size();
@@ -115,11 +143,119 @@ struct Backup : SetOptions {
         if (flaw.empty()) return Save(client, checkpoint, opened, chosen);
         Fail(Code::kOperationFailed, "{} {}: try again", from, flaw);
       } catch (const Error& error) {
-        if (last || !IsTheMembersFault(error)) throw;
+        if (chosen || !IsTheMembersFault(error)) throw;
         fs::remove_all(directory / "store");
+        if (IsDamage(error)) {
+          LogWarning("{}", error.what());
+          damaged.push_back(from);
+          AddOtherMembers(client, members);
+        }
+        if (i + 1 < members.size()) continue;
+        if (damaged_copies.empty()) throw;
+        break;
       }
     }
+    member::Salvaged salvaged = Salvage(archive::OpenCopies(client, damaged_copies));
+    salvaged.cluster_time = std::max(salvaged.cluster_time, client.clock().time());
+    return SaveSalvaged(salvaged, /*unconfirmed=*/false);
   }
+
+  bool FromStoppedMembers() {
+    member::StoppedMembers members(stopped);
+    member::SalvageInput input = members.OpenStores();
+    if (!members.doubt().empty() && !accept_loss) {
+      Fail(Code::kInvalidOptions,
+           "{}, so acknowledged writes may be missing. Name every member's directory, or add "
+           "--accept-data-loss",
+           members.doubt());
+    }
+    return SaveSalvaged(Salvage(std::move(input)), /*unconfirmed=*/!members.doubt().empty());
+  }
+
+  member::Salvaged Salvage(member::SalvageInput input) const {
+    fs::create_directories(scratch());
+    member::Salvaged salvaged =
+        member::Salvage(std::move(input), scratch() / "salvaged", scratch() / "store");
+    if (!salvaged.losses.empty() && !accept_loss) {
+      Fail(Code::kDataCorruptionDetected,
+           "every copy that was read is damaged, and none has {}. {}To save the rest, add "
+           "--accept-data-loss",
+           fmt::join(salvaged.losses, ", or "),
+           stopped.empty() ? "With --salvage, more of the members' files are read. " : "");
+    }
+    replica::MoveDurably(scratch() / "salvaged", directory / "store");
+    fs::remove_all(scratch());
+    return salvaged;
+  }
+
+  // It names no origin, since it may differ from that set's data at the same position.
+  bool SaveSalvaged(const member::Salvaged& salvaged, bool unconfirmed) const {
+    const Contents contents{salvaged.position, archive::SealCheckpoint(directory / "store"),
+                            fmt::format("\n{}", salvaged.cluster_time >> kSecondsShift)};
+    WriteManifest(contents);
+    uint64_t bytes = 0;
+    for (const SavedFile& file : contents.files) bytes += file.bytes;
+    bson::Builder result = Command("ok", true);
+    result.Add("salvaged", true).Add("position", contents.position.number());
+    result.Add("clusterTime", bson::Timestamp{salvaged.cluster_time}).Add("bytes", bytes);
+    result.Add("unconfirmed", unconfirmed).Add("hasUniqueIndexes", salvaged.has_unique_indexes);
+    bson::record::Put(result, "damaged", damaged);
+    bson::record::Put(result, "lost", salvaged.losses);
+    std::string text = Printable(fmt::format("Salvaged {:.1f} MiB, at log position {}, in {}",
+                                             static_cast<double>(bytes) / (1 << 20),
+                                             contents.position, directory.string())) +
+                       "\n" + DamageNote();
+    for (const std::string& loss : salvaged.losses) text += Printable("It lacks " + loss) + ".\n";
+    if (unconfirmed) text += "It may lack the latest acknowledged writes.\n";
+    if (!unconfirmed && salvaged.losses.empty()) text += "Nothing is lost.\n";
+    if (!salvaged.has_unique_indexes) text += kLacksUniqueIndex;
+    Print(result.Finish(), text);
+    return true;
+  }
+
+  // Unless its member was chosen, a damaged copy is fetched to its end and kept, for a salvage.
+  void Fetch(archive::RemoteCheckpoint& checkpoint, bool chosen) {
+    const fs::path store = directory / "store";
+    fs::create_directories(directory);
+    replica::MakeDirectory(store);
+    double done_bytes = 0;
+    ProgressDisplay display;
+    const auto show = [&, total = static_cast<double>(checkpoint.bytes())](std::string_view block) {
+      done_bytes += static_cast<double>(block.size());
+      display.Show({{{from, Bar(100 * done_bytes / total)}, "copy"}});
+    };
+    std::optional<std::pair<size_t, Error>> damage;
+    for (size_t number = 0; number < checkpoint.files().size() && !(damage && chosen); ++number) {
+      const fs::path file = store / checkpoint.files()[number].name;
+      checkpoint.Download(number, file, show);
+      try {
+        if (!damage) store::CheckFile(file);
+      } catch (const Error& error) {
+        if (!IsDamage(error)) throw;
+        damage.emplace(number, error);
+      }
+    }
+    if (!damage) return store::CheckCheckpoint(store);
+    fs::create_directories(scratch());
+    fs::rename(store, damaged_copies.emplace_back(scratch() / std::to_string(damaged.size())));
+    throw checkpoint.ReportDamage(damage->first, damage->second);
+  }
+
+  void WriteManifest(const Contents& contents) const {
+    log::Disk& disk = log::Disk::Real();
+    fs::remove_all(scratch());
+    if (contents.origin) disk.Replace(directory / replica::kOriginName, *contents.origin);
+    disk.Replace(directory / "manifest",
+                 bson::EncodeRecord(contents, HasLogTail(contents) ? kVersion : 1).bytes());
+    disk.SyncDirectory(fs::absolute(directory) / "..");
+  }
+
+  std::string DamageNote() const {
+    if (damaged.empty()) return "";
+    return Printable(fmt::format("Damage was found on {}.", fmt::join(damaged, ", "))) + "\n";
+  }
+
+  fs::path scratch() const { return directory / "salvage"; }
 
   bool Save(Client& client, archive::RemoteCheckpoint& checkpoint, bson::View opened, bool chosen) {
     Contents contents = bson::record::GetFields<Contents>(opened);
@@ -128,52 +264,30 @@ struct Backup : SetOptions {
     const bool unconfirmed = has_tail || (chosen && IsTruthy(opened["unconfirmed"]));
     // It may hold writes that its set lacks if it is unconfirmed, or if a force came between.
     const bool of_origin = !unconfirmed && OriginOf(client) == origin;
-    member::KeepFilesPrivate();  // It holds every database, and the users' credentials.
-    fs::create_directories(directory);
-    replica::MakeDirectory(directory / "store");
-
-    const uint64_t total_bytes = checkpoint.bytes();
-    double done_bytes = 0;
-    ProgressDisplay display;
-    for (size_t number = 0; number < contents.files.size(); ++number) {
-      checkpoint.Fetch(
-          number, directory / "store" / contents.files[number].name, [&](std::string_view block) {
-            done_bytes += static_cast<double>(block.size());
-            display.Show(
-                {{{from, Bar(100 * done_bytes / static_cast<double>(total_bytes))}, "copy"}});
-          });
-    }
+    Fetch(checkpoint, chosen);
     contents.files = checkpoint.files();
-    store::CheckCheckpoint(directory / "store");
+    const uint64_t total_bytes = checkpoint.bytes();
     if (!origin.empty()) {
       const uint64_t seconds = client.clock().time() >> kSecondsShift;
       contents.origin = fmt::format("{}\n{}", of_origin ? origin : "", seconds);
-      log::Disk::Real().Replace(directory / replica::kOriginName, *contents.origin);
     }
-    log::Disk::Real().Replace(directory / "manifest",
-                              bson::EncodeRecord(contents, has_tail ? kVersion : 1).bytes());
-    log::Disk::Real().SyncDirectory(fs::absolute(directory) / "..");
-    Print(
-        Command("ok", true)
-            .Add("from", from)
-            .Add("position", contents.position.number())
-            .Add("clusterTime", client::OperationTime(opened))
-            .Add("bytes", total_bytes)
-            .Add("unconfirmed", unconfirmed)
-            .Add("hasUniqueIndexes", HasUniqueIndexes(opened))
-            .Finish(),
-        Printable(fmt::format("Saved {:.1f} MiB from {}, at log position {}, in {}",
-                              static_cast<double>(total_bytes) / (1 << 20), from, contents.position,
-                              directory.string())) +
-            (unconfirmed
-                 ? "\nIt has no leader, so the backup may lack the latest acknowledged writes.\n"
-                 : "\n") +
-            (has_tail ? "It includes the end of that member's log, where some writes may never "
-                        "have been acknowledged.\n"
-                      : "") +
-            (HasUniqueIndexes(opened) ? ""
-                                      : "It is still building a unique index. A restored set holds "
-                                        "that collection's writes until it has built it.\n"));
+    WriteManifest(contents);
+    bson::Builder result = Command("ok", true);
+    result.Add("from", from).Add("position", contents.position.number());
+    result.Add("clusterTime", client::OperationTime(opened)).Add("bytes", total_bytes);
+    result.Add("unconfirmed", unconfirmed).Add("hasUniqueIndexes", HasUniqueIndexes(opened));
+    bson::record::Put(result, "damaged", damaged);
+    Print(result.Finish(),
+          Printable(fmt::format("Saved {:.1f} MiB from {}, at log position {}, in {}",
+                                static_cast<double>(total_bytes) / (1 << 20), from,
+                                contents.position, directory.string())) +
+              (unconfirmed
+                   ? "\nIt has no leader, so the backup may lack the latest acknowledged writes.\n"
+                   : "\n") +
+              (has_tail ? "It includes the end of that member's log, where some writes may never "
+                          "have been acknowledged.\n"
+                        : "") +
+              std::string(HasUniqueIndexes(opened) ? "" : kLacksUniqueIndex) + DamageNote());
     return true;
   }
 
@@ -236,7 +350,21 @@ struct Backup : SetOptions {
     return current;
   }
 
+  // Any of them may hold what a damaged member has lost.
+  static void AddOtherMembers(Client& client, Members& members) {
+    for (const client::TopologyView view = client.topology()->Current();
+         const client::Server& server : view.servers) {
+      if (server.role == client::Role::kFollower && !std::ranges::count(members, server.address)) {
+        members.push_back(server.address);
+      }
+    }
+  }
+
   fs::path directory;
+  std::vector<fs::path> stopped;
+  bool accept_loss = false;
+  Members damaged;
+  std::vector<fs::path> damaged_copies;
   std::string from;
   std::string origin;
   KeyOption key;

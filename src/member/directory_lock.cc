@@ -106,6 +106,16 @@ void DirectoryLock::Check(const std::string& set_name, const MemberId& self) con
   }
 }
 
+MemberId DirectoryLock::Owner() const {
+  const fs::path path = directory_ / kStampName;
+  std::istringstream lines(fs::exists(path) ? ReadSmallFile(path, kStampLimitBytes) : "");
+  std::string format;
+  std::string set_name;
+  MemberId self;
+  std::getline(std::getline(std::getline(lines, format), set_name), self);
+  return self;
+}
+
 void DirectoryLock::Stamp(const std::string& set_name, const MemberId& self) const {
   // A directory that holds anything else keeps its mode: the files in it are private anyway.
   const bool ours_alone = std::ranges::all_of(fs::directory_iterator(directory_), [](auto& entry) {

@@ -21,6 +21,8 @@ class DirectoryLock {
 
   // Throws if the directory is newer than this binary, another member's, or not Underway's.
   void Check(const std::string& set_name, const MemberId& self) const;
+  // The member whose directory it is. Empty if it does not say.
+  MemberId Owner() const;
   // Records the owner and makes the data private. With empty names, any member may take it.
   void Stamp(const std::string& set_name, const MemberId& self) const;
 

@@ -25,22 +25,22 @@ constexpr int kOpenFiles = 32;
 
 bool IsTable(const fs::path& file) { return file.extension() == ".sst"; }
 
-rocksdb::Options ReadingOptions() {
+}  // namespace
+
+rocksdb::Options ReadingOptions(size_t cache_bytes) {
   rocksdb::Options options(engine::DatabaseOptions(engine::LocalEnv(), 1, 1), {});
   options.max_open_files = kOpenFiles;
   // RocksDB reads the parts of a filter only to cache them, and only if it knows the policy.
   rocksdb::BlockBasedTableOptions table;
-  table.block_cache = rocksdb::NewLRUCache(kCacheBytes);
+  table.block_cache = rocksdb::NewLRUCache(cache_bytes);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(engine::BloomFilter::kBitsPerKey));
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   return options;
 }
 
-}  // namespace
-
 void CheckFile(const fs::path& file) {
   if (!IsTable(file)) return;
-  rocksdb::SstFileReader reader(ReadingOptions());
+  rocksdb::SstFileReader reader(ReadingOptions(kCacheBytes));
   const std::string action = "read " + file.string();
   Require(reader.Open(file), action);
   rocksdb::ReadOptions options = BaseReadOptions();
@@ -53,7 +53,7 @@ void CheckCheckpoint(const fs::path& directory) {
   if (!ReadMarker(env, directory)) {
     Fail(Code::kDataCorruptionDetected, "{} is not a whole checkpoint", directory.string());
   }
-  const rocksdb::Options options = ReadingOptions();
+  const rocksdb::Options options = ReadingOptions(kCacheBytes);
   const std::string action = "open the checkpoint in " + directory.string();
   std::vector<std::string> names;
   Require(rocksdb::DB::ListColumnFamilies(options, directory, &names), action);

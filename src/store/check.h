@@ -5,7 +5,14 @@
 
 #include <filesystem>
 
+namespace rocksdb {
+struct Options;
+}
+
 namespace underway::store {
+
+// For reading tables without a store.
+rocksdb::Options ReadingOptions(size_t cache_bytes);
 
 // Reads every block of a table. Other files pass: each is checked when it is read, and can be made
 // again.

@@ -115,11 +115,15 @@ fs::path GenerationPath(const fs::path& directory, uint64_t generation) {
   return directory / fmt::format("{}{}", kGeneration, generation);
 }
 
+uint64_t NewestGeneration(rocksdb::Env& env, const fs::path& directory) {
+  const std::set<uint64_t> present = ListGenerations(env, directory);
+  return present.empty() ? 0 : *present.rbegin();
+}
+
 uint64_t PrepareDirectory(rocksdb::Env& env, const fs::path& directory) {
   const std::optional<uint64_t> marked = ReadMarker(env, directory);
   engine::MakeDirectory(env, directory);
-  const std::set<uint64_t> present = ListGenerations(env, directory);
-  const uint64_t newest = present.empty() ? 0 : *present.rbegin();
+  const uint64_t newest = NewestGeneration(env, directory);
   if (marked ? newest < *marked : newest != 0) {
     Fail(Code::kDataCorruptionDetected, "{} is missing",
          (marked ? GenerationPath(directory, *marked) : directory / kMarker).string());

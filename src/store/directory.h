@@ -26,6 +26,8 @@ void WriteCopyMarker(rocksdb::Env& env, const std::filesystem::path& directory, 
 int ReadCopySetVersion(rocksdb::Env& env, const std::filesystem::path& directory);
 
 std::filesystem::path GenerationPath(const std::filesystem::path& directory, uint64_t generation);
+// 0 if there is none.
+uint64_t NewestGeneration(rocksdb::Env& env, const std::filesystem::path& directory);
 
 // Creates the directory and its marker if need be, and returns the generation. It removes no table.
 uint64_t PrepareDirectory(rocksdb::Env& env, const std::filesystem::path& directory);

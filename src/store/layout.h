@@ -109,6 +109,9 @@ struct Layout {
   Copy live;                 // Serves reads.
   std::optional<Copy> next;  // Being built by a migration.
   std::optional<Deferral> deferral;
+  // Only in a salvage, and never stored: some documents that the totals count are absent. Apply
+  // leaves such a document absent, unless a write gives all of it.
+  bool partial = false;
 
   bool released() const { return deferral && deferral->released; }
   bool Defers(std::string_view id_key) const { return deferral && id_key >= deferral->from; }

@@ -87,6 +87,8 @@ class Step {
   void AbandonIndex(Prefix target);
   void AbandonCopy(catalog::CollectionId collection);
 
+  void SetPartial(catalog::CollectionId collection) { Edit(collection).partial = true; }
+
   // For a prefix that no layout has: keeps it from being handed out, and makes it garbage.
   void Reserve(Prefix prefix);
   void Discard(Prefix prefix);
