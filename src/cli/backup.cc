@@ -148,8 +148,8 @@ struct Backup : SetOptions {
         if (IsDamage(error)) {
           LogWarning("{}", error.what());
           damaged.push_back(from);
-          AddOtherMembers(client, members);
         }
+        AddOtherFollowers(client, members, last);
         if (i + 1 < members.size()) continue;
         if (damaged_copies.empty()) throw;
         break;
@@ -350,12 +350,12 @@ struct Backup : SetOptions {
     return current;
   }
 
-  // Any of them may hold what a damaged member has lost.
-  static void AddOtherMembers(Client& client, Members& members) {
-    for (const client::TopologyView view = client.topology()->Current();
-         const client::Server& server : view.servers) {
+  // Once a member has failed, those that were slow to catch up get a turn too.
+  static void AddOtherFollowers(Client& client, Members& members, bool tried_all) {
+    const client::TopologyView view = client.topology()->Current();
+    for (const client::Server& server : view.servers) {
       if (server.role == client::Role::kFollower && !std::ranges::count(members, server.address)) {
-        members.push_back(server.address);
+        members.insert(members.end() - (tried_all ? 0 : 1), server.address);
       }
     }
   }
