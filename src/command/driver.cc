@@ -3,10 +3,9 @@
 namespace underway::command {
 namespace {
 
-// Libraries on top of a driver append their names to its own.
-std::string_view DriverName(bson::View hello) {
+std::string_view DriverField(bson::View hello, std::string_view name) {
   bson::Value value = hello["client"];
-  for (const std::string_view field : {"driver", "name"}) {
+  for (const std::string_view field : {std::string_view("driver"), name}) {
     if (!value.is(bson::Type::kDocument)) return {};
     value = value.AsView()[field];
   }
@@ -16,13 +15,15 @@ std::string_view DriverName(bson::View hello) {
 }  // namespace
 
 Driver Driver::FromHandshake(bson::View hello) {
-  const std::string_view name = DriverName(hello);
+  // Libraries on top of a driver append their names to its own.
+  const std::string_view name = DriverField(hello, "name");
   Driver driver{.hides_cluster_time = name.starts_with("nodejs"),
                 .asynchronous = name.starts_with("nodejs") || name.find("|async") != name.npos ||
                                 name.find("|Motor") != name.npos,
                 .asks_for_backpressure = !hello["backpressure"].missing()};
   driver.backs_off = name.empty() || driver.asks_for_backpressure;
   driver.needs_long_notice = !driver.backs_off && name != "underway";
+  driver.drops_placements = name == "underway" && DriverField(hello, "version").starts_with("0.5.");
   driver.announces_login =
       !hello["saslSupportedMechs"].missing() || !hello["speculativeAuthenticate"].missing();
   if (name.starts_with("PyMongo")) {

@@ -24,6 +24,8 @@ struct Driver {
   // Older drivers cannot be asked to send a write again that met a handover. Underway's own client
   // needs no asking.
   bool needs_long_notice = false;
+  // The command line of release 0.5 sends a configuration back with its hosts alone.
+  bool drops_placements = false;
 
   // PyMongo decides once, at the handshake, whether a pooled connection has sessions. It has none
   // if the member was neither primary nor secondary: transactions fail on it, and a retried write

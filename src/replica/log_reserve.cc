@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <tuple>
+
 #include "raft/options.h"
 
 namespace underway::replica {
@@ -10,6 +13,9 @@ namespace {
 
 // The last batch that runs ahead may pass the limit.
 constexpr uint64_t kBytes = 2 * raft::Limits{}.unsynced_apply_bytes;
+constexpr uint64_t kStartBytes = 4 << 20;
+constexpr uint64_t kUnreservedBytes = 64 << 10;    // For votes, and the entry that opens a term.
+constexpr const char* kStartName = "start.spare";  // No copy of the log takes a spare along.
 
 }  // namespace
 
@@ -32,5 +38,19 @@ bool LogReserve::Release() {
 }
 
 uint64_t LogReserve::bytes() const { return file_ >= 0 ? kBytes : 0; }
+
+void ReleaseRoomToStart(const std::filesystem::path& log) {
+  std::filesystem::remove(log / kStartName);
+}
+
+void KeepRoomToStart(const std::filesystem::path& log) {
+  const uint64_t available = std::filesystem::space(log).available;
+  if (available <= kUnreservedBytes) return;
+  const int file = open((log / kStartName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
+  if (file < 0) return;
+  const auto bytes = static_cast<off_t>(std::min(kStartBytes, available - kUnreservedBytes));
+  std::ignore = fallocate(file, 0, 0, bytes);  // Some file systems cannot.
+  close(file);
+}
 
 }  // namespace underway::replica

@@ -29,4 +29,9 @@ class LogReserve {
   std::atomic<int> file_ = -1;
 };
 
+// Each start opens a segment, before anything can trim the log. So a disk that holds only the log
+// keeps a little space under a name, which the start releases and then takes again.
+void ReleaseRoomToStart(const std::filesystem::path& log);
+void KeepRoomToStart(const std::filesystem::path& log);
+
 }  // namespace underway::replica

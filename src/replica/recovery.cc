@@ -9,6 +9,7 @@
 #include "replica/base_id.h"
 #include "replica/kept_log.h"
 #include "replica/lineage.h"
+#include "replica/log_reserve.h"
 #include "replica/old_notes.h"
 #include "replica/recovery_plan.h"
 
@@ -220,6 +221,7 @@ fs::path RunningMarkPath(const Options& options) {
 Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine) {
   const Directory directory(options.directory);
   directory.MoveToShelf();
+  ReleaseRoomToStart(directory.log);
   const bool restoring = IsRestoring(directory);
   const uint64_t base_id = restoring ? RestoredId(directory) : RandomNonzero();
   if (restoring) {
@@ -270,6 +272,7 @@ Recovery Recover(const Options& options, log::Mark& mark, StateMachine& machine)
   } else {
     log->Begin(nonce);
   }
+  if (directory.LogIsApart()) KeepRoomToStart(directory.log);
   // Only now: without a log, nothing else tells a restored store from one that has lost its log.
   if (restoring) RemoveInstall(directory);
   NoteLogged(directory);

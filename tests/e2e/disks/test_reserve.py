@@ -115,3 +115,20 @@ def test_a_log_whose_own_disk_fills_at_once_is_flushed_and_trimmed(make_set):
         )
         write(25)
         members.wait_until_caught_up()
+
+
+def test_a_member_starts_though_the_disk_of_its_log_is_full(make_set):
+    members = make_set(3, start=False)
+    small = members.members[2]
+    with own_disk(small, 100, "log"):
+        members.start().client.shop.notes.insert_one({})
+        others = [small.dir / "log" / f"other{number}" for number in range(3)]
+        for starts, other in enumerate(others, 2):
+            small.kill()
+            other.write_bytes(bytes(shutil.disk_usage(other.parent).free))
+            small.start()
+            wait_until(lambda n=starts: not small.running or small.log().count("serves set") == n)
+            assert small.running, small.log_tail(1)
+        for other in others:
+            other.unlink()
+        members.wait_until_caught_up()
