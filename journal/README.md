@@ -33,6 +33,7 @@ The lists below say what each design note decided.
 - [Debian's RocksDB or the newest](design/rocksdb-version.md): Debian's stays, since the newest gained nothing that showed through the noise.
 - [One sweeper for all dead data](design/dead-data.md): One sweeper estimates dead bytes and frees them by the disk's pressure, and snapshots end only if they keep a disk full.
 - [Room is checked by bytes](design/room-by-bytes.md): The leader checks a write's size against a majority's room, and apply asks before each step.
+- [Salvage: one sound store from several damaged ones](design/salvage.md): A set whose members are all damaged is recovered by reading around each member's damage.
 
 ## Writes and transactions
 
@@ -113,6 +114,7 @@ The lists below say what each design note decided.
 - [Pipelines that write](design/out-and-merge.md): `$out` ends in a rename, and `$merge` is a transaction, or one for each batch.
 - [What a mirror may believe about its two sets](design/mirror-witnesses.md): A count in both sets, checked on each new connection, tells a mirror that a set has gone back in time.
 - [Each set records why it refuses a mirror's data](design/who-owns-mirrored-data.md): That record changes only by compare-and-set, and MongoDB keeps a list of holds.
+- [Requests that reach MongoDB late](design/late-requests-to-mongodb.md): How a replaced `run`'s late writes and drops are kept from live data.
 
 ## Security
 
