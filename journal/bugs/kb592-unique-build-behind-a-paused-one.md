@@ -11,11 +11,12 @@ first job was resumed, and nothing said why.
 The leader no longer waits if the collection is empty and was never migrated, the job is neither paused nor limited, and every member in reach has voted.
 In a trial without the wait, 20,000 documents were then loaded, the leader was killed, and the dead member returned. Inserts into both collections resumed within 1.5 s, as they do with the wait.
 
-**Fix, for the rest.** To go on without that majority could leave no member with every unique index, which used to hold inserts. A leader now [borrows](../design/borrowed-indexes.md) what it lacks.
-So from set version 8 on, a build does not wait for the index of a paused job. Before that it waits, and its `note` names the job.
+**Still open.** A collection with documents waits as before. On the leader, the job's `note` names the paused jobs that a member in reach lacks. At first it also named those that
+every member had finished. Two ways to end that wait were weighed, and each breaks another promise.
+To go on without that majority could leave no member with every unique index, which holds inserts. To finish the paused job would let any application's `createIndexes` undo an operator's pause.
 
-**Rejected.** To finish the paused job would let any application's `createIndexes` undo an operator's pause.
+**Test.** `test_a_unique_build_names_the_paused_one_that_it_waits_for` covers the note and the new collection. The known test `test_a_paused_unique_build_holds_up_no_other` shows the wait.
 
-**Test.** `test_a_paused_unique_build_holds_up_no_other`. It replaces a test that required the wait.
+**Cost.** If the collection was emptied only after the job began, a member that is away may have a build to finish when it returns, before it can take over for good.
 
-**Cost.** If the collection was emptied only after the job began, a member that is away may have a build to finish when it returns. A leader may borrow an index for as long as the pause lasts.
+**Tried again, and undone.** Once a leader could [borrow an index](../design/borrowed-indexes.md), a build went on without the index of a paused job. That caused [KB1550](kb1550-no-member-had-every-unique-index.md).

@@ -44,7 +44,7 @@ class Round {
     const Progress& own = Of(view_.self, job);
     if (!IsUnique(view_, job) || (job.enforced && own.verdict_clean)) {
       out.changes.emplace_back(catalog::CommitJob{.job = job.id, .keep_controls = true});
-    } else if (own.complete && !job.enforced && !enforcing_ && HasEarlier(own_) &&
+    } else if (own.complete && !job.enforced && !enforcing_ && own_.has_all_enforced &&
                (IsMajority(view_, Fit(job)) || LeavesNobodyUnfit(job))) {
       // One at a time: the next needs a majority that holds this one too.
       enforcing_ = true;
@@ -82,24 +82,12 @@ class Round {
            std::ranges::includes(job.votes, view_.reachable);
   }
 
-  // Whether it has every enforced index that is worth waiting for. That of a paused job is not,
-  // since a leader can borrow it.
-  bool HasEarlier(const Report& report) const {
-    const auto lacks_unpaused = [&](catalog::JobId id) {
-      const Job* job = view_.catalog.FindJob(id);
-      if (job == nullptr) return true;
-      if (job->paused || (job->running() && job->votes.contains(report.member))) return false;
-      return !job->running() || job->enforced;
-    };
-    return report.has_all_enforced ||
-           (view_.lends_indexes && std::ranges::none_of(report.unready, lacks_unpaused));
-  }
-
-  // The members that hold the earlier indexes, and those of `job`.
+  // The members that hold every enforced index, and those of `job`. An emptied member copies one
+  // store, so it is not enough that each index is on some majority.
   std::set<MemberId> Fit(const Job& job) const {
     std::set<MemberId> fit;
     for (const auto& [member, report] : reports_) {
-      if (HasEarlier(*report) && report->indexes_digest == own_.indexes_digest &&
+      if (report->has_all_enforced && report->indexes_digest == own_.indexes_digest &&
           job.votes.contains(member)) {
         fit.insert(member);
       }

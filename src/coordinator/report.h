@@ -51,7 +51,6 @@ struct View {
 
   // The rest matters only on a leader whose term's first entry is applied.
   bool leading = false;
-  bool lends_indexes = false;  // Every member does. See write/key_holders.h.
   std::set<MemberId> voters;
   std::set<MemberId> nonvoters;
   std::set<MemberId> reachable;       // Verified voters heard from lately, itself included.

@@ -124,7 +124,6 @@ class Engine::Parts {
     }
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     const bool few_enforcers = replica_.WritableTerm() != 0 &&
-                               !replica_.AllMembersRead(kSetVersion8) &&
                                2 * Enforcers(snapshot->catalog(), 0).size() <= voters.size();
     return ListJobs(
         *snapshot, runner_, voters, all,
@@ -329,7 +328,6 @@ class Engine::Parts {
           member.state == replica::State::kPrimary || member.state == replica::State::kSecondary;
       if (member.reachable && verified) view.reachable.insert(member.id);
     }
-    view.lends_indexes = replica_.AllMembersRead(kSetVersion8);
     view.wants_aside = wants_aside && !aside_.standing().busy;
     view.defers_writes = DefersWrites(*snapshot);
     AddProgress(*snapshot, view);

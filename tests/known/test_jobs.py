@@ -5,7 +5,14 @@ import time
 from driver_tools import ready_indexes
 from harness import BINARY, wait_until
 from indexes.test_repeated_replacements import REQUEST, indexed_shop, replacements
-from job_tools import BY_FIRM, BY_SERIAL, Invoices, Job, make_leader
+from job_tools import (
+    BY_FIRM,
+    BY_SERIAL,
+    Invoices,
+    Job,
+    make_leader,
+    unique_build_behind_a_paused_one,
+)
 from known_bugs import known_bug
 from replica_tools import FaultyDisk, preload
 
@@ -27,6 +34,13 @@ def test_a_working_job_has_a_recent_checkpoint_while_flushes_are_slow(make_set):
             assert job.on(member).get("checkpointAgeSeconds", 0) <= 10
     finally:
         disk.heal()
+
+
+@known_bug("KB592", "a paused unique build that too few members hold delays every later one")
+def test_a_paused_unique_build_holds_up_no_other(make_set):
+    members = make_set(3)
+    _, waiting = unique_build_behind_a_paused_one(members)
+    wait_until(lambda: waiting.on(members.leader())["committed"], "the commit", timeout=5)
 
 
 @known_bug("KB103", "a follower lists only the indexes that are ready on it")

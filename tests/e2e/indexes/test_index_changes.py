@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from driver_tools import ready_keys
 from harness import underway, wait_until
-from job_tools import BY_FIRM, BY_TAG, Invoices, Job, unique_build_behind_a_paused_one
+from job_tools import BY_FIRM, BY_SERIAL, BY_TAG, Invoices, Job, unique_build_behind_a_paused_one
 from pymongo import IndexModel, ReadPreference
 from pymongo.errors import DuplicateKeyError
 from refusals import refused
@@ -161,16 +161,24 @@ def test_a_caller_learns_the_outcome_of_a_job_that_the_set_has_forgotten(make_se
         assert reply.result()["ok"]
 
 
-def test_a_paused_unique_build_holds_up_no_other(make_set):
+def test_a_unique_build_names_the_paused_one_that_it_waits_for(make_set):
     members = make_set(3)
-    paused, later = unique_build_behind_a_paused_one(members)
-    wait_until(lambda: later.on(members.leader())["committed"], "the commit")
-    members.client.shop.fresh.create_index("serial", unique=True, maxTimeMS=60_000)
-    for name in ("invoices", "other", "fresh"):
-        members.client.shop[name].insert_one({"serial": "new"})
-        with pytest.raises(DuplicateKeyError):
-            members.client.shop[name].insert_one({"serial": "new"})
-    assert any(paused.on(member).get("note") == "paused" for member in members.running())
+    finished = Invoices(members, "earlier", count=1).build(BY_SERIAL, rate=0)
+    for member in members.members:
+        finished.await_phase(member, "done")
+    finished.control("pause")
+    paused, waiting = unique_build_behind_a_paused_one(members)
+    note = f"waiting for a majority with every earlier unique index; job {paused.id} is paused"
+    wait_until(lambda: waiting.on(members.leader()).get("note") == note, "the note")
+    # That of a new collection need not wait, since no member has to build it.
+    fresh = members.client.shop.fresh
+    fresh.create_index("a", unique=True, maxTimeMS=60_000)
+    fresh.insert_one({"a": 1})
+    with pytest.raises(DuplicateKeyError):
+        fresh.insert_one({"a": 1})
+    assert not waiting.on(members.leader())["committed"]
+    paused.control("resume")
+    waiting.await_phase(members.leader(), "done")
 
 
 def test_a_commit_quorum_makes_only_its_caller_wait(make_set):
