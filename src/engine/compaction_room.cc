@@ -47,6 +47,8 @@ class Table : public rocksdb::FSWritableFileOwnerWrapper {
 
 void CompactionRoom::OnTableStarted(bool by_compaction) { compacting = by_compaction; }
 
+bool CompactionRoom::IsCompacting() { return compacting; }
+
 bool CompactionRoom::GaveUp(const rocksdb::Status& failure) {
   return failure.ToString().ends_with(kPutOff);
 }

@@ -22,6 +22,8 @@ class CompactionRoom : public rocksdb::FileSystemWrapper {
 
   // Before each table is created.
   static void OnTableStarted(bool by_compaction);
+  // While a table is created: whether it is a compaction's.
+  static bool IsCompacting();
   // Whether a compaction failed because it was given up, or found no room.
   static bool GaveUp(const rocksdb::Status& failure);
 

@@ -1,6 +1,10 @@
 #include "engine/reserve_files.h"
 
+#include <thread>
 #include <utility>
+
+#include "base/logging.h"
+#include "engine/compaction_room.h"
 
 namespace underway::engine {
 namespace {
@@ -8,10 +12,34 @@ namespace {
 using rocksdb::IOStatus;
 using runtime::Claim;
 
+constexpr std::chrono::milliseconds kRetryInterval{250};
+
+// The tries of one write.
+class Tries {
+ public:
+  // Only a write whose failure would stop the store is `vital`.
+  Tries(runtime::DiskLedger& ledger, bool vital) : ledger_(ledger), vital_(vital) {}
+
+  bool Again(const IOStatus& status, uint64_t bytes) {
+    // A failed writeback has lost earlier bytes, which writing these again would not bring back.
+    if (!status.IsNoSpace() || status.GetDataLoss()) return false;
+    if (ledger_.Draw(Claim::kFlushes, bytes)) return true;
+    if (!vital_ || !ledger_.flushes_wait()) return false;
+    if (!std::exchange(waits_, true)) LogError("the store waits for room: {}", status.ToString());
+    std::this_thread::sleep_for(kRetryInterval);
+    return true;
+  }
+
+ private:
+  runtime::DiskLedger& ledger_;
+  const bool vital_;
+  bool waits_ = false;
+};
+
 class File : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  File(std::unique_ptr<rocksdb::FSWritableFile> file, runtime::DiskLedger& ledger)
-      : FSWritableFileOwnerWrapper(std::move(file)), ledger_(ledger) {}
+  File(std::unique_ptr<rocksdb::FSWritableFile> file, runtime::DiskLedger& ledger, bool vital)
+      : FSWritableFileOwnerWrapper(std::move(file)), ledger_(ledger), vital_(vital) {}
 
   IOStatus Append(const rocksdb::Slice& data, const rocksdb::IOOptions& options,
                   rocksdb::IODebugContext* debug) override {
@@ -20,9 +48,7 @@ class File : public rocksdb::FSWritableFileOwnerWrapper {
                    : target()->Append(data, options, debug);
     };  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): the status owns its message.
     IOStatus status = write();
-    // A failed writeback has lost earlier bytes, which writing these again would not bring back.
-    while (status.IsNoSpace() && !status.GetDataLoss() &&
-           ledger_.Draw(Claim::kFlushes, data.size())) {
+    for (Tries tries(ledger_, vital_); tries.Again(status, data.size());) {
       torn_ = true;
       status = write();
     }
@@ -38,6 +64,7 @@ class File : public rocksdb::FSWritableFileOwnerWrapper {
 
  private:
   runtime::DiskLedger& ledger_;
+  const bool vital_;
   uint64_t size_ = 0;
   bool torn_ = false;  // A write ended partway, so the file's own offset is wrong.
 };
@@ -52,11 +79,15 @@ class ReserveFiles : public rocksdb::FileSystemWrapper {
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file,
                            rocksdb::IODebugContext* debug) override {
+    const bool vital = path.ends_with(".sst")
+                           ? !CompactionRoom::IsCompacting()
+                           : path.substr(path.rfind('/') + 1).starts_with("MANIFEST-");
+    Tries tries(ledger_, vital);
     IOStatus status;
     do {
       status = target()->NewWritableFile(path, options, file, debug);
-    } while (status.IsNoSpace() && ledger_.Draw(Claim::kFlushes, 0));
-    if (status.ok()) *file = std::make_unique<File>(std::move(*file), ledger_);
+    } while (tries.Again(status, 0));
+    if (status.ok()) *file = std::make_unique<File>(std::move(*file), ledger_, vital);
     return status;
   }
 

@@ -1,4 +1,5 @@
-// Lets RocksDB's writes draw on the member's reserve when they find the disk full.
+// Lets RocksDB's writes draw on the member's reserve when they find the disk full. If that makes no
+// room, a flush waits for some.
 #pragma once
 
 #include <rocksdb/file_system.h>

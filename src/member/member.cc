@@ -178,6 +178,7 @@ Member::Member(Options options) {
     repair_->OnFailedStart();
     throw;
   }
+  store().ledger()->SetFlushesWait(true);
   impl_->RunJobs(true);
   impl_->replica.Start();
   repair_->Start(impl_->replica);
@@ -200,6 +201,7 @@ void Member::Stop() {
           replica::StepDownMode::kBeforeStop);
       ended->get_future().wait();
     }
+    store().ledger()->SetFlushesWait(false);  // What stops below may wait for a flush.
     replica().Stop();
     writer().statement_jobs().OnTermChange();
     impl_->RunJobs(false);

@@ -94,6 +94,11 @@ class DiskLedger {
   // claim needs it. Returns whether the write is worth another try.
   bool Draw(Claim claim, uint64_t bytes);
 
+  // While this is on, a flush that finds no room even so waits for some, and does not stop the
+  // store.
+  void SetFlushesWait(bool wait) { flushes_wait_ = wait; }
+  bool flushes_wait() const { return flushes_wait_; }
+
  private:
   struct Account {
     std::atomic<uint64_t> need = 0;
@@ -117,6 +122,7 @@ class DiskLedger {
   std::atomic<Pressure> pressure_ = Pressure::kNone;
   std::atomic<bool> dead_data_beside_jobs_ = false;
   std::atomic<bool> spares_jobs_ = false;
+  std::atomic<bool> flushes_wait_ = false;
   std::mutex reserve_mutex_;
   std::atomic<uint64_t> reserved_ = 0;
   std::atomic<uint64_t> last_wanted_ = 0;
