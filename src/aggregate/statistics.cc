@@ -4,6 +4,7 @@
 
 #include "aggregate/accumulator.h"
 #include "aggregate/options.h"
+#include "base/memory_account.h"
 #include "bson/fields.h"
 #include "expr/moments.h"
 #include "expr/path.h"
@@ -148,8 +149,11 @@ std::optional<Accumulation> ParseStatistic(const bson::Element& call,
   expr::CheckPercentileMethod(options["method"]);
   Fractions fractions;
   if (name == "$percentile") {
-    fractions = std::make_shared<std::vector<double>>(
-        expr::ParseFractions(ConstantOf(bson::Field(options, "p"), variables)));
+    // A variable can give every output the same long list.
+    const auto charged = std::make_shared<std::pair<MemoryCharge, std::vector<double>>>();
+    charged->second = expr::ParseFractions(ConstantOf(bson::Field(options, "p"), variables));
+    charged->first.Set(charged->second.capacity() * sizeof(double));
+    fractions = Fractions(charged, &charged->second);
   }
   return Accumulation{expr::Expression::Parse(options["input"], variables),
                       [fractions, use](Value) -> AccumulatorPtr {

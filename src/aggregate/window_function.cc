@@ -28,15 +28,18 @@ class Rank : public Accumulator {
 
   ptrdiff_t Add(Value fields) override {
     ++count_;
+    const size_t before = last_key_.capacity();
     if (const std::string_view key = key_->Of(fields.AsView()); key != last_key_) {
       last_key_ = key;
       rank_ = dense_ ? rank_ + 1 : count_;
     }
-    return 0;
+    return static_cast<ptrdiff_t>(kKeyCopies * (last_key_.capacity() - before));
   }
   Value Finish(expr::Arena& arena) override { return arena.Make(Number::Integer(rank_)); }
 
  private:
+  static constexpr size_t kKeyCopies = 3;  // `key_` has one too, with room to grow.
+
   const std::shared_ptr<query::SortKey> key_;
   const bool dense_;
   std::string last_key_;
