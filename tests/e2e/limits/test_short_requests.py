@@ -69,6 +69,11 @@ def test_cheap_batches_and_listings_pass_long_reads(shop, long_reads):
     assert len(shop.client.many.list_collection_names()) >= 300
 
 
+def test_a_cheap_cursor_with_a_projection_passes_long_reads_to_its_end(shop, long_reads):
+    with pymongo.timeout(60):
+        assert len(list(shop.c.find({}, {"n": 1}, batch_size=50, limit=6000))) == 6000
+
+
 def test_a_backup_passes_long_reads(members, long_reads, tmp_path):
     underway("backup", tmp_path / "backup", "--uri", members.uri)
 
