@@ -33,6 +33,17 @@ uint64_t StoredPieces(const store::Snapshot& snapshot) {
   return count ? LoadBigEndian32(count->data()) : 0;
 }
 
+// Then a layer copies its documents, rather than keep all of it. It always keeps deletes.
+bool IsMostlyDetails(const effect::Writes& part) {
+  size_t documents = 0, details = 0;
+  for (const effect::Write& write : part.writes) {
+    if (write.kind == effect::Kind::kDelete) return false;
+    documents += write.document.bytes().size();
+    details += write.details.size();
+  }
+  return 2 * details > documents;
+}
+
 void RequireFit(bool fits) {
   if (!fits) Fail(Code::kDataCorruptionDetected, "the pieces of a large change do not fit");
 }
@@ -64,10 +75,12 @@ class Pieces::Prepared {
     step.batch().Count(&tally_);
     step.batch().SetPiece(Number(pieces_++), std::nullopt);
     if (piece.bytes_to_come == 0) {
-      const effect::Entry part = effect::Decode(layer_->Keep(std::exchange(part_, {})));
+      std::string bytes = std::exchange(part_, {});
+      effect::Entry part = effect::Decode(bytes);
       const auto* writes = std::get_if<effect::Writes>(&part.body);
       RequireFit(writes != nullptr);
-      AddPart(*writes, step);
+      if (!IsMostlyDetails(*writes)) part = effect::Decode(layer_->Keep(std::move(bytes)));
+      AddPart(std::get<effect::Writes>(part.body), step);
     }
     step.batch().Divert(nullptr);
     step.batch().Count(nullptr);

@@ -1,10 +1,15 @@
 #include "command/snapshot_relief.h"
 
+#include <algorithm>
+
 #include "apply/applier.h"
 #include "apply/pins.h"
 #include "base/logging.h"
+#include "command/call.h"
 #include "command/service.h"
 #include "member/member.h"
+#include "write/transactions.h"
+#include "write/writer.h"
 
 namespace underway::command {
 namespace {
@@ -13,6 +18,14 @@ namespace {
 constexpr size_t kIdlePinsAt = 2;
 constexpr size_t kAllPinsAt = 6;
 constexpr size_t kCursorsAt = 9;
+
+// A `$merge` that runs as a job would be left half done.
+bool KeepsSnapshot(const Call& call) {
+  constexpr std::string_view kQueries[] = {"aggregate", "count", "distinct", "find"};
+  const bson::Value comment = call.request().body["comment"];
+  return std::ranges::count(kQueries, call.request().command->name) > 0 &&
+         !(comment.is(bson::Type::kString) && comment.AsString() == write::kRunAsJob);
+}
 
 }  // namespace
 
@@ -33,10 +46,30 @@ void SnapshotRelief::Tick() {
   // A young cursor will soon end by itself.
   const size_t cursors =
       urgency_ < kCursorsAt ? 0 : service_.cursors().CloseOlderHalf(positions_.front());
-  if (pins + cursors == 0) return;
+  const Deadline young = Clock::now() - std::chrono::seconds(kCursorsAt);
+  size_t others = 0;
+  if (urgency_ == kCursorsAt && pins + cursors == 0) {
+    others = service_.member().writer().transactions().AbortOlder(young);
+    if (others == 0) others = InterruptOldestRead(young);
+  }
+  if (pins + cursors + others == 0) return;
   LogWarning(
-      "the disk is nearly full, so {} snapshots and {} cursors that kept old data were ended", pins,
-      cursors);
+      "the disk is nearly full, so {} snapshots and {} cursors, transactions or reads that kept "
+      "old data were ended",
+      pins, cursors + others);
+}
+
+size_t SnapshotRelief::InterruptOldestRead(Deadline began) {
+  std::optional<int32_t> oldest;
+  service_.ForEachCall([&](int32_t operation_id, const Call& call) {
+    if (!KeepsSnapshot(call) || call.started() >= began) return;
+    began = call.started();
+    oldest = operation_id;
+  });
+  service_.ForEachCall([&](int32_t operation_id, Call& call) {
+    if (operation_id == oldest) call.Interrupt();
+  });
+  return oldest ? 1 : 0;
 }
 
 }  // namespace underway::command

@@ -29,6 +29,8 @@ constexpr auto kLongestCatchUp = 50ms;
 constexpr auto kPollInterval = 1ms;
 // What a statement takes until it is applied, as measured. The largest leaves room in the budget.
 constexpr size_t kHeldCopies = 3;
+// An update logs its document, a description of the change, and perhaps the document before it.
+constexpr size_t kEffectsPerDocument = 3;
 constexpr size_t kHeldPerMatchBytes = 600;
 constexpr size_t kMostHeldBytes = size_t{1} << 30;
 constexpr size_t kHeldStepBytes = 1 << 20;
@@ -332,7 +334,8 @@ void Selection::Record(const std::string& id_key, std::optional<Match> match) {
                       matches_.size() * kHeldPerMatchBytes;
   memory_.Set(std::min(held, kMostHeldBytes) / kHeldStepBytes * kHeldStepBytes);
   if (totals_.weight > kMaxSmallSelectionBytes && !permit_.TryTake()) throw NeedsPermit{};
-  const bool past = totals_.effect_bytes > services_.options.atomic_bytes ||
+  const bool past = totals_.stated_bytes > services_.options.atomic_bytes ||
+                    totals_.effect_bytes > kEffectsPerDocument * services_.options.atomic_bytes ||
                     totals_.entry_bytes > kMaxAtomicEntryBytes ||
                     matches_.size() > services_.options.atomic_documents;
   if (!past || matches_.size() == 1) return;
@@ -375,6 +378,8 @@ void Selection::Totals::Add(const Proposal& proposal, int64_t times) {
   const std::optional<Edit>& edit = proposal.edit;
   if (!edit) return;
   effect_bytes += times * edit->bytes();
+  stated_bytes +=
+      times * (edit->bytes() - (edit->kind == effect::Kind::kDelete ? 0 : edit->details.size()));
   entry_bytes += times * edit->entry_bytes;
   old_fields_bytes += edit->old_fields ? times * edit->old_fields->bytes().size() : 0;
   weight += times * edit->weight();

@@ -95,6 +95,7 @@ class Selection {
     void Add(const Proposal& proposal, int64_t times);
 
     size_t effect_bytes = 0;
+    size_t stated_bytes = 0;  // Without the details of updates, of which users know nothing.
     size_t entry_bytes = 0;
     size_t old_fields_bytes = 0;
     size_t document_bytes = 0;

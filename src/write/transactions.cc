@@ -388,7 +388,7 @@ void Transactions::Finish(const TaskPtr& task, std::optional<Error> error) {
     if (session->state == Session::State::kBusy && !error) {
       const size_t before = session->bytes;
       Count(*session, session->transaction->bytes());
-      while (session->bytes > before && HoldTooMuch() && !task->outcome.overloaded) {
+      while (session->bytes > before && HoldTooMuch(session->bytes) && !task->outcome.overloaded) {
         task->outcome.overloaded = !MakeRoom(guard, bytes_, session->id.user, 0);
       }
     }
@@ -422,6 +422,17 @@ void Transactions::AbortAll(const std::function<bool(std::string_view session)>&
   for (const SessionPtr& session : All()) {
     if (session->abortable() && matches(session->id.session)) End(guard, *session, false);
   }
+}
+
+size_t Transactions::AbortOlder(Deadline began) {
+  Guard guard(*this);
+  size_t count = 0;
+  for (const SessionPtr& session : All()) {
+    if (!session->abortable() || session->began >= began) continue;
+    End(guard, *session, false);
+    ++count;
+  }
+  return count;
 }
 
 // Null if it has ended.
@@ -467,8 +478,9 @@ void Transactions::Count(Session& session, size_t bytes) {
   memory_.Set(bytes_.total());
 }
 
-bool Transactions::HoldTooMuch() const {
-  return bytes_.total() > kMaxOpenBytes ||
+// One transaction within its own limits can pass kMaxOpenBytes, and must be able to commit.
+bool Transactions::HoldTooMuch(size_t own_bytes) const {
+  return bytes_.total() > std::max(kMaxOpenBytes, own_bytes + kBytesBesideLargest) ||
          (bytes_.total() > MemoryHold::kAssuredBytes && MemoryHold::Overdrawn());
 }
 

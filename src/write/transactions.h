@@ -43,6 +43,7 @@ class Transactions {
   // At either limit, the user who holds the most loses a transaction to one who holds less.
   static constexpr size_t kMaxOpen = 10'000;
   static constexpr size_t kMaxOpenBytes = size_t{256} << 20;
+  static constexpr size_t kBytesBesideLargest = size_t{16} << 20;
 
   explicit Transactions(Services& services) : services_(services) {}
 
@@ -72,6 +73,8 @@ class Transactions {
               std::function<void(Outcome)> done);
   // False if it is not open, or its commit has begun.
   bool Abort(const Retry& id);
+  // Returns how many it has aborted.
+  size_t AbortOlder(Deadline began);
   void AbortAll(const std::function<bool(std::string_view session)>& matches);
 
  private:
@@ -98,7 +101,7 @@ class Transactions {
   bool MakeRoom(Guard& guard, const runtime::Shares& shares, const std::string& user,
                 size_t wanted);
   void Count(Session& session, size_t bytes);
-  bool HoldTooMuch() const;
+  bool HoldTooMuch(size_t own_bytes) const;
   void Expire(Guard& guard);
   void TrimHistory();
   std::vector<SessionPtr> All() const;

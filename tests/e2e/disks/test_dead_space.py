@@ -1,9 +1,11 @@
 """A member that lacks space frees its dead data, and ends the snapshots that keep it."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import underway, wait_until
+from limits.test_short_requests import NEVER
 from own_disk import fill, own_disk, refuses_inserts, table_bytes
 from pymongo.errors import CursorNotFound, OperationFailure
 from replica_tools import FaultyDisk, await_note
@@ -63,6 +65,36 @@ def test_snapshots_and_cursors_end_once_they_keep_a_disk_full(loaded, change):
         assert ended.value.code == 239
         with pytest.raises(CursorNotFound):
             list(cursor)
+
+
+def test_a_transaction_ends_once_it_keeps_a_disk_full(loaded):
+    member, disk = loaded
+    collection = member.set.client.shop.scans
+    with member.set.client.start_session() as session:
+        session.start_transaction()
+        collection.find_one(session=session)
+        shrink(collection)
+        disk.fail("tiny", "")
+        await_freed(member)
+        assert "that kept old data were ended" in member.log()  # And not by its lifetime.
+        with pytest.raises(OperationFailure) as ended:
+            collection.find_one(session=session)
+        assert ended.value.has_error_label("TransientTransactionError")
+
+
+@pytest.mark.parametrize("last", [{"$count": "n"}, {"$merge": "sums"}], ids=["read", "merge"])
+def test_a_running_pipeline_ends_once_it_keeps_a_disk_full(loaded, last):
+    member, disk = loaded
+    shop = member.client.shop
+    shop.rows.insert_many({"_id": i} for i in range(20_000))
+    with ThreadPoolExecutor(1) as pool:
+        report = pool.submit(shop.rows.aggregate, [{"$match": NEVER}, last], maxTimeMS=100_000)
+        listed = {"currentOp": 1, "command.aggregate": "rows", "secs_running": {"$gt": 0}}
+        wait_until(lambda: member.client.admin.command(listed)["inprog"], "the pipeline")
+        shrink(shop.scans)
+        disk.fail("tiny", "")
+        await_freed(member)
+        assert "interrupted" in str(report.exception())
 
 
 def test_a_statement_job_that_waits_for_space_keeps_none(loaded):

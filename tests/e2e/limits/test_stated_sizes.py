@@ -1,9 +1,6 @@
-"""Requests within the stated limits that are refused, or cost far more than their size."""
-
-from known_bugs import known_bug, outcome
+"""Requests at the stated limits run."""
 
 
-@known_bug("KB1411", "a transaction with long _ids is always refused as an overload")
 def test_an_idle_leader_takes_a_transaction_within_the_limits(make_set):
     client = make_set(1).client
     pages = client.web.pages
@@ -19,13 +16,12 @@ def test_an_idle_leader_takes_a_transaction_within_the_limits(make_set):
             update = {"$set": {"a": 2, "b": 2, "c": 2}}
             return pages.update_many({}, update, session=session).modified_count
 
-    assert outcome(change) == 100_000
+    assert change() == 100_000
 
 
-@known_bug("KB1294", "an updateMany of half the stated size is refused as too large")
 def test_a_statement_of_105_mib_runs_with_images(make_set):
     db = make_set(1).client.shop
     db.create_collection("c", changeStreamPreAndPostImages={"enabled": True})
     for _ in range(11):
         db.c.insert_many({"pad": "x" * 10_000} for _ in range(1000))
-    assert outcome(lambda: db.c.update_many({}, {"$inc": {"n": 1}}).modified_count) == 11_000
+    assert db.c.update_many({}, {"$inc": {"n": 1}}).modified_count == 11_000
