@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pymongo
 import pytest
+from harness import BINARY
 from pymongo.errors import OperationFailure
 
 CASELESS = {"locale": "en", "strength": 2}
@@ -77,13 +78,18 @@ def test_text_entries_that_only_change_their_values_count_toward_a_limit(db):
 
 
 def test_a_build_over_stored_values_may_not_overfill_the_share_of_long_keys(make_set):
-    shop = make_set(1).client.shop
+    members = make_set(1)
+    [member], shop = members.members, members.client.shop
     shop.c.insert_many({"v": letter * 15_000_000} for letter in "ab")
     indexes = [{"key": {"v": 1, f"k{i}": 1}} for i in range(6)]
     with pytest.raises(OperationFailure, match="keys of over 256 KiB"):
         shop.command("createIndexes", "c", indexes=indexes)
     shop.command("createIndexes", "c", indexes=indexes[:1])
     assert len(shop.c.index_information()) == 2
+    member.stop()
+    members.start()
+    # All six would have 172 MiB of such keys, and each is held several times.
+    assert "san/" in BINARY or peak_mib(member) < 300
 
 
 def test_costly_documents_meet_every_kind_of_index(make_set):
