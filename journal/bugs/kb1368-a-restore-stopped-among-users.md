@@ -8,7 +8,8 @@ after it.
 
 **Fix.** The caller changes last, and drops come after additions.
 
-One entry for all users would also be atomic through a failover. That needs a new kind of record, and so a new set version, and was not done. A failover in the
-middle still fails the restore, which must be repeated. By then no user has been dropped unless all of the dump's are there.
+A failover in the middle still left some users changed. So from [set version 8](../design/set-version-8.md) all changes are one entry, `SetUsers`, which applies
+whole or not at all. A set with an older member keeps the ordered entries, which is no worse than what its older leaders do.
 
 **Test.** `test_a_restore_that_changes_its_own_user_changes_all` in `tests/e2e/security/test_dumped_users.py`.
+`test_no_snapshot_has_a_part_of_a_restores_users` there, and `UsersChangeTogetherOrNotAtAll`, show the single step.

@@ -1,6 +1,12 @@
-# KB1493 (rank 3, 0.6.0 too): a misspelt wrapper is still taken in silence
+# KB1493: a misspelt wrapper was taken for a document
 
-This bug is open. What follows is the account of the model-run tester that found it, whose script is not in the project. The cause comes from reading.
+A model-run tester of the fix of KB1366 found it. `delete '{"vat": {"$ne": {"$numberdecimal": "0.16"}}}'` deleted every document, and `$set` stored the wrapper.
 
-`misspelt_wrapper.py` (2 of 2; `--control` passes). `delete '{"vat":{"$ne":{"$numberdecimal":"0.16"}}}'` deletes 100 of 100 with exit 0, and `$set` stores the wrapper as a document.
-Arguable: Extended JSON makes it a document, but the harm is that of KB1366. Idea: refuse unknown `$` names in literals.
+**Cause.** Extended JSON makes an unknown wrapper a document. The set refuses an unknown operator, but takes any name within a value.
+
+**Fix.** `cli/json_argument.cc` walks a filter or an update, and refuses a `$` name wherever a value stands, but for those of a DBRef. Matching names without regard
+to case would have missed `$objectId` and `$decimal`. A list of all operators would have to follow the set's.
+
+**Test.** `test_malformed_or_ambiguous_json_is_a_wrong_command_line` in `tests/e2e/cli/test_cli_input.py`.
+
+**Cost.** A value that really has such a name needs `$literal`.

@@ -1,5 +1,9 @@
-# KB1494 (rank 3, 0.6.0 too): the command line refuses `{"$elemMatch":{"$regex":"^a"}}`
+# KB1494: the command line refused `$elemMatch` with a lone `$regex`
 
-This bug is open. What follows is the account of the model-run tester that found it, whose script is not in the project. The cause comes from reading.
+A model-run tester of the fix of KB1366 found it. A driver can send it.
 
-`elem_match_regex.py` (2 of 2; `--control` passes). A driver can send it. `Wrapper::WithSecondField` makes a lone `$regex` a value. Nothing is changed.
+**Cause.** The reader made every lone `$regex` a value, and `$elemMatch` takes only a document.
+
+**Fix.** Under `$elemMatch` it stays the operator.
+
+**Test.** `test_conditions_on_elements_and_references_pass` in `tests/e2e/cli/test_cli_input.py`.

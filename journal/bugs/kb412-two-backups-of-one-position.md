@@ -26,3 +26,7 @@ and upgraded one member at a time.
 
 **Cost.** Eight bytes in a restored set's configuration, and a comparison or two for each message received. The first start on a backup without an origin
 reads the last 64 KiB of each file. Members that cannot prove their base now copy the store, where they took entries before.
+
+**What stays open, and why.** Two stores that an earlier release has already joined agree in set, term, position and every id, and may differ in any one document.
+So nothing short of reading both whole can tell them apart, and that cannot come before a member serves in a rolling upgrade. Nor does anything say which is right, so
+a repair could destroy the only good copy. A comparison in the background is possible, and was not built: `underway index verify` is that comparison.

@@ -33,3 +33,8 @@ age held at its upgrade, or until that log has been trimmed and opened again: no
 
 **In 0.6.0.** With a damaged `log/ID`, release 0.5.2 took any store. The [history id](../design/history-id.md) replaces both files, and a damaged one of 0.5.2 is a misfit.
 `test_old_volumes.py` shows it. A log and a store that 0.5.0 or earlier both ran last still match by position alone.
+
+**Why the rest has no fix.** A store of 0.5.0 names neither its set nor its term, and a log that is trimmed to the store's position says nothing of the data. Such a
+log with its own store, and with another set's store of that position, differ only in documents that nothing else describes. So any rule treats both alike, and
+refusing both would refuse every old directory. Where the log still has applied entries, they could be compared with the store. That would cover only some
+directories, and was not built. In a set of several members, `underway index verify` finds the wrong store.

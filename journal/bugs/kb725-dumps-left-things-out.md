@@ -7,3 +7,9 @@
 **Fix.** An administrator of everything can read the users as `admin.system.users`, and `_mergeAuthzCollections` restores them. The format travels as a comment among the options of a collection, which MongoDB ignores. New collections in `config` and `local` are refused. Those that exist stay, and are dumped only with `--db`.
 
 **Test.** `test_dumped_users.py`, and `test_dump_and_restore_keep_users_and_formats`.
+
+**In 0.6.1.** A user who may read `admin` but not the users now finds `system.users` listed, so its dump of everything fails. An old collection in `config` or `local`
+is an obstacle to a mirror of a whole Underway set. The tests are `test_a_dump_has_the_users_or_fails` and `test_reserved_databases.py`.
+
+**Still open.** `mongodump` passes over `config` and `local` by itself, whatever the set answers. The set could only fail the tool's list of databases, which would
+stop every nightly dump after the upgrade. So the manual says to rename such collections, or to dump them with `--db`.

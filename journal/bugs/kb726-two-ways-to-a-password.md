@@ -14,4 +14,9 @@ belongs to the member's own account, which can read the key anyway.
 **Not chosen.** Asking that account for the proof too would end `createUser` from a driver for every local script, and gain something only where
 a proxy runs with the right to read the key and the data.
 
+**In 0.6.1.** A proxy under the member's own account still let any client in. Now the member finds the processes that hold the client's socket, in `/proc`, and asks
+for the key if one of them listens, has accepted a connection, or is connected to another machine on a port that is no member's. So it does if it sees no such process.
+Always asking for the key would be exact, but would remove a documented way to create the first user. A relay that is fed through a pipe or by UDP is not recognized.
+Counting every named Unix socket and every UDP socket failed: ordinary programs bind those as locks.
+
 **Test.** `test_metrics_take_no_password_in_the_clear_beyond_loopback`, `test_first_user.py` and `PeerAccount`.

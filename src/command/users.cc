@@ -323,7 +323,13 @@ void CheckNoneLost(Call& call, const DumpedUsers& dumped, std::string_view datab
 void MergeUsers(Call& call, DumpedUsers dumped) {
   const std::string_view database = ToString(call.arguments()["db"]);
   if (call.arguments().Has("tempUsersCollection")) CheckNoneLost(call, dumped, database);
-  if (dumped.error) throw Error(*dumped.error);
+  if (dumped.error && call.arguments().Has("users")) throw Error(*dumped.error);
+  if (dumped.error) {
+    Fail(dumped.error->code(),
+         "{}. mongorestore now ends before it builds any index: run it again with --drop and "
+         "without the users, as by --nsExclude='admin.system.*'",
+         dumped.error->what());
+  }
   const bool has_none = dumped.by_id.empty();
   const bool only_roles =
       has_none &&

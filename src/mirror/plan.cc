@@ -155,14 +155,20 @@ void CheckShared(Link& source, Link& target, const Listing& originals, Plan& pla
   }
 }
 
-void CheckAdminDatabase(Link& source, Plan& plan) {
+// MongoDB keeps collections of its own in the other two, and Underway has only those of
+// applications.
+void CheckUnmirroredDatabases(Link& source, Plan& plan) {
   const bson::Document list = Command("listCollections", 1).Add("nameOnly", true).Finish();
-  source.ForEach("admin", list, [&](bson::View entry) {
-    const std::string_view name = entry["name"].AsString();
-    if (name.starts_with("system.") || IsOwnCollection(name)) return;
-    plan.obstacles.push_back({fmt::format("admin.{} is in a database that is not mirrored", name),
-                              "Rename it into another database, or use --db."});
-  });
+  for (const std::string_view database : {"admin", "config", "local"}) {
+    if (database != "admin" && !source.set().is_underway) continue;
+    source.ForEach(database, list, [&](bson::View entry) {
+      const std::string_view name = entry["name"].AsString();
+      if (name.starts_with("system.") || IsOwnCollection(name)) return;
+      plan.obstacles.push_back(
+          {fmt::format("{}.{} is in a database that is not mirrored", database, name),
+           "Rename it into another database, or use --db."});
+    });
+  }
 }
 
 void CheckUsers(Link& source, Link& target, Plan& plan) {
@@ -207,7 +213,7 @@ void Check(Link& source, Link& target, const Options& options, Plan& plan) {
     if (plan.kind == Plan::Kind::kWayBack) CheckStaleDocuments(target, plan);
     return CheckShared(source, target, originals, plan);
   }
-  if (options.scope.database.empty()) CheckAdminDatabase(source, plan);
+  if (options.scope.database.empty()) CheckUnmirroredDatabases(source, plan);
   if (options.users) CheckUsers(source, target, plan);
 }
 

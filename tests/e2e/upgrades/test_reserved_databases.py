@@ -1,7 +1,7 @@
 """Collections that an earlier release made in `config` and `local`."""
 
 import pytest
-from harness import BINARY
+from harness import BINARY, underway, wait_until
 from refusals import refused
 
 
@@ -27,3 +27,16 @@ def test_a_restore_can_make_the_collection_that_it_dropped(members):
         assert list(config.settings.find()) == [{"_id": 2}]
     with refused(73, "reserved"):
         config.other.insert_one({})
+
+
+def test_a_mirror_does_not_leave_them_out_in_silence(members, make_set):
+    """KB725"""
+    ends = ["--from", members.uri, "--to", make_set(1, name="new").uri]
+    result = underway("mirror", "check", *ends, check=False)
+    assert result.returncode == 1 and "config.settings" in result.stdout
+    wait_until(
+        lambda: members.new_client().admin.command(
+            "renameCollection", "config.settings", to="shop.c"
+        )
+    )
+    underway("mirror", "check", *ends)

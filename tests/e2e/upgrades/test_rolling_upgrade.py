@@ -6,6 +6,7 @@ import os
 import random
 
 import pytest
+from archive_tools import Archive
 from hammer import Hammer
 from harness import BINARY, underway, wait_until
 from job_tools import BY_FIRM, BY_SERIAL, BY_TAG, Invoices, make_leader
@@ -233,3 +234,21 @@ def test_what_an_older_member_could_not_apply_waits_for_its_upgrade(make_set, ol
         start_with(member, BINARY)
     for database, change in changes:
         wait_until(functools.partial(members.client[database].command, change))
+
+
+def test_a_stream_and_an_archive_go_on_from_release_0_6_0(make_set, release_0_6_0, tmp_path):
+    members = start_older_set(make_set, release_0_6_0, 3)
+    notes = members.client.shop.notes
+    notes.insert_one({"_id": -1})
+    with notes.watch() as stream, Archive(tmp_path / "archive", members.uri) as archive:
+        for member in members.members:
+            member.stop()
+            start_with(member, BINARY)
+            notes.insert_one({"_id": member.index})
+        members.client.shop.command("createUser", "a", pwd="secret", roles=[])
+        copy = members.client.admin.system.users.find_one() | {"user": "b"}
+        members.client.admin.command("_mergeAuthzCollections", users=[copy], db="", drop=True)
+        assert [stream.next()["documentKey"]["_id"] for _ in range(3)] == [0, 1, 2]
+        shop = archive.restore(make_set, archive.reach()).client.shop
+    assert shop.notes.distinct("_id") == [-1, 0, 1, 2]
+    assert [user["user"] for user in shop.command("usersInfo")["users"]] == ["b"]

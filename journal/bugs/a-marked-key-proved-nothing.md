@@ -1,0 +1,9 @@
+# A key file with a byte-order mark proved nothing to a member without one
+
+It showed when a test began to create its first user with the key. A force and a backup without a leader had the same fault.
+
+**Cause.** Members ignore the mark among themselves, but a command's proof used the file as it was.
+
+**Fix.** A member accepts the proof of either spelling.
+
+**Test.** `test_keys_and_passwords_work_however_an_editor_saved_them` in `tests/e2e/security/test_operator_files.py`.

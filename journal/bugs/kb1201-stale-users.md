@@ -1,0 +1,14 @@
+# KB1201: a member without a leader admitted dropped users for ever
+
+It was a documented limit, which a model-run review of 0.6.0 judged an unsafe default. A member that was down while a user was dropped took that user's login, and one that was cut off served its reads, with no limit in time.
+
+**Cause.** Nothing measured how old the member's copy of the users was.
+
+**Fix.** [The copy goes stale](../design/stale-users.md) 15 s after a leader last confirmed it, and at every start. The member then begins no read, and admits only
+users with a role on every database. The holder of the key reads as `local.__system`.
+
+**Tests.** The first two of `tests/e2e/security/test_safe_defaults.py`.
+
+**Cost.** Under `--auth`, one leader's round a second for each member. A follower that is over 15 s behind makes a read wait until it has caught up.
+
+**Limit.** A dropped operator still gets the status and `/metrics` of such a member, and a cursor that was open goes on.
