@@ -177,7 +177,8 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
     return;
   }
   member.id = from;
-  if (listed(from)) clock_.Hear(from, wall_ms, LocalTime::Now(), round_trip_ms);
+  if (listed(from) || raft::Contains(forced_voters_, from))
+    clock_.Hear(from, wall_ms, LocalTime::Now(), round_trip_ms);
   if (raft::Contains(member.unheard, options_.self)) {
     heard.deaf_since = before.deaf_since.value_or(heard.when);
   }
@@ -345,7 +346,9 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
     next.members.push_back(Describe(member));
   }
   next.catch_up = CountDown(next);
-  std::vector<MemberId> other_voters = node.config.Voters();
+  forced_voters_ = node.forced_voters;
+  std::vector<MemberId> other_voters =
+      forced_voters_.empty() ? node.config.Voters() : forced_voters_;
   std::erase(other_voters, options_.self);
   clock_.SetVoters(std::move(other_voters));
   set_is_full_ = SetIsFull(next.members);

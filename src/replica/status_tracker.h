@@ -85,6 +85,7 @@ class StatusTracker {
   const Options& options_;
   const Transport& transport_;
   MajorityClock clock_;
+  std::vector<MemberId> forced_voters_;  // During a force, theirs are the clocks that count.
   Heard own_;
   Deadline note_due_ = kNoDeadline;
   std::map<MemberId, Heard> heard_;

@@ -10,6 +10,7 @@ from harness import wait_until
 from job_tools import make_leader
 from raw_wire import Raw
 from replica_tools import SHORT_RETENTION, outrun_retention, reconfigure, shift_clock
+from replication.test_placement import place
 
 DAY = 86400
 
@@ -168,3 +169,27 @@ def test_cluster_times_move_on_beside_a_slow_clock_and_a_dead_member(make_set, r
     soon = time.time() + 4
     wait_until(lambda: write(members.client).time > soon, "a later second", interval=0.5)
     assert write(members.client).time <= time.time()
+
+
+def force_a_remote_site_with_one_fast_clock(members):
+    _, *remote = members.members
+    fast, *right = remote
+    for member in remote:
+        wait_until(lambda m=member: place(members, {m: {"votes": 0, "priority": 0}}))
+    write(members.client)
+    members.wait_until_caught_up()
+    members.kill_together(right)
+    write(members.client)  # The longest log wins the force.
+    members.wait_until_caught_up()
+    members.kill_all()
+    shift_clock(fast, DAY)
+    for member in remote:
+        member.start()
+    wait_until(lambda: reconfigure(fast, remote, force=True), "the force")
+    return members.renew_client()
+
+
+def test_a_forced_remote_site_follows_the_majority_of_its_clocks(make_set):
+    for _ in range(3):  # So that no lucky election passes for a fix.
+        stamp = write(force_a_remote_site_with_one_fast_clock(make_set(4)))
+        assert stamp.time < time.time() + 60

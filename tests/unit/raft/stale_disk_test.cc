@@ -354,6 +354,29 @@ TEST(StaleDisk, ABackupFromBeforeTheSetGrewWaitsThoughItIsCutOff) {
   EXPECT_EQ(set.Data('a'), "x");
 }
 
+// To "a", "b" and "c" this is a power cut beside two absent members without a vote.
+TEST(StaleDisk, ThreeOldDisksWaitForMembersThatHadNoVoteThen) {
+  Cluster set;
+  set.Found("abcde");
+  for (const char* learner : {"d", "e"}) {
+    set.Tick(10);
+    set.node('a').ChangeMembership({MembershipChange::Kind::kAddLearner, learner});
+  }
+  set.Tick(10);
+  std::map<char, TestDisk> old;
+  for (const char name : {'a', 'b', 'c'}) old[name] = set[name].disk;
+  set.Add("fg", "abcdefg");
+  AddVoters(set, 'a', "defg");
+  ASSERT_EQ(set.node('a').log().config().Voters().size(), 7);
+  set.Write('a', "x");
+  set.Isolate("abc");
+  for (const auto& [name, disk] : old) set.RestartWith(name, disk);
+  set.Tick(kLong);
+  EXPECT_NE(set.LeaderAmong("defg"), 0);
+  EXPECT_EQ(set.LeaderAmong("abc"), 0);
+  EXPECT_EQ(set.node('a').status().wait.members, Names("de"));
+}
+
 // Were the set to reach five, "c" and backups of "a" and "b" would be every member that they know.
 TEST(StaleDisk, TheBoundRisesOnlyOnceEveryVoterKnowsOfTheJoiner) {
   Cluster set;
