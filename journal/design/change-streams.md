@@ -13,7 +13,8 @@ array, `$addToSet`, and `$[]` that changes two elements all give the whole array
 whole, and an update logs its changed values beside the patch.
 
 **Several writes to one document** in a batch or a transaction are logged as superseded writes, which the decoder skips for apply. Giving only the net
-change would have hidden states that consumers act on. Refusing a transaction with too many would have broken programs, so past 24 MiB it gives the net change.
+change would have hidden states that consumers act on. Refusing a transaction with too many would have broken programs, so past 24 MiB it gave the net change.
+Since [KB1212](../bugs/kb1212-net-changes-of-a-large-transaction.md) it logs them ahead.
 
 **Large writes.** A reader meets the commit first. The commit names its first piece and all withdrawn writes, so one pass over the pieces is enough.
 

@@ -127,6 +127,14 @@ void PutTransaction(std::string& out, const Transaction& transaction, uint8_t ve
     CHECK(!RefersToPieces(part));
     PutWrites(out, part, version);
   }
+  if (version < kSetVersion8) return;
+  PutVarint(out, transaction.events_at.size());
+  for (const Position position : transaction.events_at) PutVarint(out, position.number());
+}
+
+void PutTick(std::string& out, const Tick& tick, uint8_t version) {
+  PutFixed(out, Body::kTick);
+  for (const Writes& part : tick.events_ahead) PutWrites(out, part, version);
 }
 
 void PutPiece(std::string& out, const Piece& piece) {
@@ -185,7 +193,17 @@ Transaction GetTransaction(Reader& in, uint8_t version, Superseded superseded) {
   for (uint64_t left = in.Varint(); left > 0; --left) {
     transaction.parts.push_back(GetWrites(in, version, superseded));
   }
+  if (version < kSetVersion8) return transaction;
+  for (const uint64_t position : GetNumbers(in)) transaction.events_at.emplace_back(position);
   return transaction;
+}
+
+Tick GetTick(Reader& in, uint8_t version, Superseded superseded) {
+  Tick tick;
+  while (version >= kSetVersion8 && !in.done()) {
+    tick.events_ahead.push_back(GetWrites(in, version, superseded));
+  }
+  return tick;
 }
 
 bool HasPatch(const Writes& body) {
@@ -196,10 +214,13 @@ uint8_t VersionOf(const Entry& entry) {
   const auto* body = std::get_if<Writes>(&entry.body);
   if (!entry.outcome.empty() || (body != nullptr && !body->ns.empty())) return kSetVersion7;
   if (const auto* transaction = std::get_if<Transaction>(&entry.body)) {
+    if (!transaction->events_at.empty()) return kSetVersion8;
     if (!transaction->session.empty()) return kSetVersion7;
     return std::ranges::any_of(transaction->parts, HasPatch) ? kSetVersion5 : kSetVersion4;
   }
   if (body != nullptr && HasPatch(*body)) return kSetVersion5;
+  const auto* tick = std::get_if<Tick>(&entry.body);
+  if (tick != nullptr && !tick->events_ahead.empty()) return kSetVersion8;
   const auto* pin = std::get_if<Pin>(&entry.body);
   if (pin != nullptr && pin->for_sessions) return kSetVersion4;
   if (body != nullptr ? RefersToPieces(*body) : std::holds_alternative<Piece>(entry.body)) {
@@ -236,7 +257,7 @@ std::string Encode(const Entry& entry) {
                    if (version >= kSetVersion7) PutOutcome(out, entry.outcome);
                  },
                  [&](const Piece& piece) { PutPiece(out, piece); },
-                 [&](const Tick&) { PutFixed(out, Body::kTick); },
+                 [&](const Tick& tick) { PutTick(out, tick, version); },
                  [&](const Pin& pin) {
                    PutFixed(out, pin.for_sessions ? Body::kSessionPin : Body::kPin);
                  }},
@@ -287,7 +308,7 @@ Entry Decode(std::string_view payload, Superseded superseded) {
       entry.body = Pin{};
       break;
     case Body::kTick:
-      entry.body = Tick{};
+      entry.body = GetTick(in, version, superseded);
       break;
     case Body::kSessionPin:
       entry.body = Pin{.for_sessions = true};

@@ -19,7 +19,7 @@
 namespace underway::effect {
 
 // The newest version that this binary reads. An entry has the oldest that can express it.
-inline constexpr uint8_t kVersion = kSetVersion7;
+inline constexpr uint8_t kVersion = kSetVersion8;
 inline constexpr uint8_t kOldFieldsVersion = 2;
 inline constexpr uint8_t kPiecesVersion = 3;
 
@@ -82,6 +82,8 @@ struct Transaction {
   // From set version 7 on. The parts are then in the order of the statements.
   std::string_view session;  // Its UUID, and then its user's.
   int64_t number = 0;
+  // From set version 8 on. If any, its events are those of these ticks, and its parts give none.
+  std::vector<Position> events_at;
 };
 
 // Every member keeps its snapshot at exactly this position for a while.
@@ -91,8 +93,11 @@ struct Pin {
 // The note by which a member asks the leader for a pin for sessions.
 inline constexpr std::string_view kPinRequest = "pin";
 
-// Only moves the cluster time of an idle set. It needs set version 7.
-struct Tick {};
+// Changes nothing, and so only moves the cluster time of an idle set. It needs set version 7.
+struct Tick {
+  // From set version 8 on: superseded writes, which count once a transaction's entry names this.
+  std::vector<Writes> events_ahead;
+};
 
 // One thing that a catalog change did, as a client would see it.
 struct Notice {

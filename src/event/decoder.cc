@@ -42,7 +42,8 @@ Decoder::Decoder(Position position, std::string_view payload, const Owner& owner
   event_.cluster_time = stamp->ClusterTime(position);
   event_.wall_ms = stamp->wall_ms;
   if (const auto* transaction = std::get_if<effect::Transaction>(&entry_->entry.body)) {
-    own_ = transaction->parts;
+    ticks_left_ = transaction->events_at;
+    if (ticks_left_.empty()) own_ = transaction->parts;
     event_.session = transaction->session;
     event_.txn_number = transaction->number;
   } else if (const auto* writes = std::get_if<effect::Writes>(&entry_->entry.body)) {
@@ -69,6 +70,11 @@ const Event* Decoder::Next() {
   return nullptr;
 }
 
+Position Decoder::wanted() const {
+  if (!ticks_left_.empty()) return ticks_left_.front();
+  return pieces_left_ != 0 ? wanted_ : Position(0);
+}
+
 void Decoder::TakeBack() {
   --event_.number;
   if (event_.notice != nullptr) return;
@@ -78,6 +84,7 @@ void Decoder::TakeBack() {
 
 size_t Decoder::bytes() const {
   size_t bytes = patched_.size() + ShareOf(entry_->memory.bytes(), entry_);
+  if (tick_) bytes += ShareOf(tick_->memory.bytes(), tick_);
   if (part_) bytes += ShareOf(part_->memory.bytes(), part_);
   for (const auto& [piece, owner] : pieces_) bytes += ShareOf(piece.size(), owner);
   return bytes;
@@ -126,6 +133,15 @@ void Decoder::Describe(const effect::Write& write) {
 }
 
 void Decoder::Supply(std::string_view payload, Owner owner) {
+  if (!ticks_left_.empty()) {
+    RequireFit(ticks_left_.front() < position_ && !payload.empty());
+    tick_ = Decode(ticks_left_.front(), std::array{std::pair(payload, std::move(owner))});
+    const auto* tick = std::get_if<effect::Tick>(&tick_->entry.body);
+    RequireFit(tick != nullptr && !tick->events_ahead.empty());
+    own_ = tick->events_ahead;
+    ticks_left_ = ticks_left_.subspan(1);
+    return;
+  }
   CHECK(pieces_left_ != 0 && !part_);
   RequireFit(wanted_ < position_);
   ++wanted_;

@@ -3,7 +3,8 @@
 // Invariant: the events and their numbers depend on the log alone, so every member gives the same.
 //
 // The entry that commits a large write has the events of its pieces, which lie before it. The
-// decoder asks for those entries one at a time, and holds one part of the write at once.
+// decoder asks for those entries one at a time, and holds one part of the write at once. So it does
+// for the ticks that hold the events of a large transaction.
 #pragma once
 
 #include <span>
@@ -34,13 +35,14 @@ class Decoder {
   void ReleaseEvent() { std::string().swap(patched_); }
 
   // Once Next has given null: the earlier entry that it needs, or 0 at the end.
-  Position wanted() const { return pieces_left_ != 0 ? wanted_ : Position(0); }
+  Position wanted() const;
   // `payload` is that entry's, or empty if it is one of consensus.
   void Supply(std::string_view payload, Owner owner = nullptr);
 
-  bool has_pieces() const { return wanted_ != 0; }
-  // Before the first call of Next.
-  std::string_view ns_of_pieces() const { return own_.front().ns; }
+  // Whether its events are in earlier entries.
+  bool looks_back() const { return wanted_ != 0 || tick_ || !ticks_left_.empty(); }
+  // Before the first call of Next. Empty for a transaction, which may have several.
+  std::string_view ns_of_pieces() const { return own_.empty() ? "" : own_.front().ns; }
 
   // Of the memory that it holds, with its share of what others hold too.
   size_t bytes() const;
@@ -66,6 +68,9 @@ class Decoder {
   uint64_t piece_writes_ = 0;    // Seen so far, with the withdrawn ones.
   Pieces pieces_;                // Of the next part.
   SharedEntries::Pointer part_;  // Once those are whole. `writes_` are then its own.
+
+  std::span<const Position> ticks_left_;
+  SharedEntries::Pointer tick_;  // `own_` are then its own.
 };
 
 }  // namespace underway::event

@@ -10,6 +10,7 @@ DecodedEntry::DecodedEntry(std::string_view payload, std::shared_ptr<const void>
   std::span<effect::Writes> parts;
   if (auto* transaction = std::get_if<effect::Transaction>(&entry.body)) parts = transaction->parts;
   if (auto* writes = std::get_if<effect::Writes>(&entry.body)) parts = {writes, 1};
+  if (auto* tick = std::get_if<effect::Tick>(&entry.body)) parts = tick->events_ahead;
   size_t bytes = payload.size();
   for (effect::Writes& part : parts) {
     std::ranges::sort(part.all_withdrawn);

@@ -17,7 +17,10 @@ void ForEachHash(Position position, std::string_view payload, const Topic& topic
                  const store::Snapshot* current, const auto& add) {
   if (!effect::StampOf(payload)) return add(Interest::kEveryStream);  // Each must fail there.
   event::Decoder decoder(position, payload);
-  if (decoder.wanted() != 0) return add(topic.HashOf(decoder.ns_of_pieces()));
+  if (decoder.looks_back()) {
+    const std::string_view ns = decoder.ns_of_pieces();
+    return add(ns.empty() ? Interest::kEveryStream : topic.HashOf(ns));
+  }
   store::Record record;
   while (const event::Event* event = decoder.Next()) {
     const bool looks_up = current != nullptr && event->Is(effect::Details::Verb::kUpdate);

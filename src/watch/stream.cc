@@ -253,7 +253,7 @@ const store::Snapshot& Stream::SnapshotWith(Position position) {
 
 size_t Stream::Park() {
   asked_at_.reset();
-  if (decoder_ && ready_.empty() && decoder_->wanted() == 0 && !decoder_->has_pieces() &&
+  if (decoder_ && ready_.empty() && decoder_->wanted() == 0 && !decoder_->looks_back() &&
       chunk_->Payload(next_).size() < kLeastHeldEntryBytes) {
     decoder_.reset();
     chunk_.reset();

@@ -364,10 +364,10 @@ Submission Draft::Seal() {
 }
 
 Sequenced Draft::SubmitTogether(std::deque<Draft>& drafts, std::string_view session,
-                                int64_t txn_number) {
+                                int64_t txn_number, std::vector<Position> events_at) {
   effect::Transaction transaction;
   if (drafts.front().LogsDetails()) {
-    transaction = {DescribeInOrder(drafts), session, txn_number};
+    transaction = {DescribeInOrder(drafts), session, txn_number, std::move(events_at)};
   } else {
     for (const Draft& draft : drafts) transaction.parts.push_back(draft.Describe());
   }

@@ -128,6 +128,7 @@ const collation::Collator* Transaction::DefaultCollator(std::string_view ns) {
 
 StatementResult Transaction::Run(std::string_view ns, const Action& action, Operation& operation,
                                  Lock lock) {
+  if (detail_bytes_ > kMaxDetailBytes) LogEventsAhead(operation);
   if (branch_bytes_ > size_.written_bytes + kMaxReplacedBytes) {
     operation.RequirePool();
     branch_.reset();
@@ -323,7 +324,7 @@ void Transaction::Keep(catalog::CollectionId id, Effects& effects) {
 void Transaction::KeepDetails(const catalog::Collection& collection, const Versions& earlier,
                               Versions& later) {
   later.order = ++last_order_;
-  if (!KeepsDetails()) return std::string().swap(later.details);
+  if (!keeps_details_) return std::string().swap(later.details);
   const auto supersede = [&](const Versions& write, const Versions& other) {
     const Edit& edit = superseded_[collection.id].emplace_back(
         Superseded(write.after ? *write.after : *other.after, write.details, write.order));
@@ -335,17 +336,43 @@ void Transaction::KeepDetails(const catalog::Collection& collection, const Versi
     supersede(later, earlier);
     std::string().swap(later.details);
   }
-  if (KeepsDetails()) return;
+}
+
+void Transaction::ClearDetails() {
+  detail_bytes_ = 0;
   superseded_.clear();
   for (auto& [id, documents] : writes_) {
     for (auto& [id_key, versions] : documents) std::string().swap(versions.details);
   }
-  std::string().swap(later.details);
+}
+
+void Transaction::LogEventsAhead(Operation& operation) {
+  operation.RequirePool();
+  keeps_details_ = !doomed() && services_.replica.AllMembersRead(kSetVersion8);
+  if (!keeps_details_) return ClearDetails();
+  std::vector<EventsAhead::Event> events;
+  for (const auto& [id, edits] : superseded_) {
+    const catalog::Collection& collection = DefinitionOf(id);
+    for (const Edit& edit : edits) events.push_back({edit.order, &collection, &edit});
+  }
+  for (const auto& [id, documents] : writes_) {
+    const catalog::Collection& collection = DefinitionOf(id);
+    for (const auto& [id_key, last] : documents) {
+      if (last.details.empty()) continue;
+      const bson::View document = last.after ? *last.after : last.before.value();
+      events.push_back({last.order, &collection, nullptr, document, last.details});
+    }
+  }
+  events_ahead_.Log(services_, term_, std::move(events));
+  ClearDetails();
 }
 
 std::optional<Position> Transaction::Commit(const Retry& retry, const Caller* caller,
                                             Operation& operation) {
   if (conflict_) throw Error(*conflict_);
+  if (detail_bytes_ > kMaxDetailBytes || !events_ahead_.positions().empty()) {
+    LogEventsAhead(operation);
+  }
   std::deque<std::string> names;
   std::deque<Draft> drafts;
   Draft& record = drafts.emplace_back(services_.sequencer, term_, "", caller);
@@ -369,7 +396,8 @@ std::optional<Position> Transaction::Commit(const Retry& retry, const Caller* ca
   DiskRoom::Hold room;
   if (!refusal) refusal = services_.disk_room.Admit(footprint, room);
   if (refusal) throw Error(*refusal);
-  const Sequenced sequenced = Draft::SubmitTogether(drafts, retry.session, retry.txn_number);
+  const Sequenced sequenced =
+      Draft::SubmitTogether(drafts, retry.session, retry.txn_number, events_ahead_.positions());
   was_outrun_ |= sequenced.verdict == Verdict::kOutrun;
   if (sequenced.verdict == Verdict::kHeldBack) throw HeldBack();
   if (sequenced.verdict != Verdict::kAccepted) return std::nullopt;

@@ -15,6 +15,7 @@
 
 #include "store/branch.h"
 #include "write/action.h"
+#include "write/events_ahead.h"
 
 namespace underway::write {
 
@@ -27,8 +28,8 @@ class Transaction {
   static constexpr size_t kMaxDocuments = 100'000;
   // Of the documents that it leaves, with their index entries.
   static constexpr size_t kMaxWrittenBytes = size_t{128} << 20;
-  // Of the details of its writes, the superseded ones included. Past this, its entry tells only
-  // what became of each document.
+  // Of the details of its writes, the superseded ones included. Past this, they are logged ahead.
+  // Before set version 8, its entry then tells only what became of each document.
   static constexpr size_t kMaxDetailBytes = size_t{24} << 20;
 
   // Returns once the transaction holds the lock of this slot, or throws.
@@ -59,8 +60,7 @@ class Transaction {
     const size_t measured =
         branch_ ? std::min(kBranchFactor * branch_->bytes(), kMaxMeasuredBytes) : 0;
     return size_.old_bytes + size_.new_bytes + std::max(branch_bytes_, measured) +
-           size_.documents * kDocumentOverheadBytes + size_.key_bytes * kKeyCopies +
-           (KeepsDetails() ? detail_bytes_ : 0);
+           size_.documents * kDocumentOverheadBytes + size_.key_bytes * kKeyCopies + detail_bytes_;
   }
 
  private:
@@ -109,8 +109,9 @@ class Transaction {
   IndexLenders::Answers Borrow(catalog::CollectionId id, const Effects& effects);
   bool HasRival(const store::CollectionView& collection, const std::string& id_key,
                 const Claim& claim, const IndexLenders::Answers& lent);
-  bool KeepsDetails() const { return detail_bytes_ <= kMaxDetailBytes; }
   void KeepDetails(const catalog::Collection& collection, const Versions& earlier, Versions& later);
+  void ClearDetails();
+  void LogEventsAhead(Operation& operation);
   Position WrittenSince(catalog::CollectionId id, std::string_view id_key) const;
   size_t StageIn(Draft& draft, const Documents& documents, std::vector<std::string>& unchanged,
                  Operation& operation) const;
@@ -128,6 +129,8 @@ class Transaction {
   std::map<std::string, std::string> unindexed_claims_;
   uint32_t last_order_ = 0;
   size_t detail_bytes_ = 0;
+  bool keeps_details_ = true;
+  EventsAhead events_ahead_;
   Size size_;
   bool was_outrun_ = false;              // Then the drafts of its commit follow.
   size_t branch_bytes_ = 0;              // It keeps every version that was written to it.

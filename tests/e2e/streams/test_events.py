@@ -57,17 +57,6 @@ def test_a_transaction_gives_each_of_its_writes_in_order_at_one_time(db):
         assert "lsid" not in other
 
 
-def test_a_transaction_that_rewrites_too_much_gives_what_became_of_each_document(db):
-    with db.watch() as stream:
-        db.c.insert_one({"_id": 1})
-        with db.client.start_session() as session, session.start_transaction():
-            for letter in "abcdefghijklmno":
-                db.c.update_one({"_id": 1}, {"$set": {"text": letter * 2**21}}, session=session)
-        events = events_so_far(db, stream)
-    assert kinds(events) == ["insert", "replace"]
-    assert replay(events) == contents(db, "c")
-
-
 @pytest.mark.parametrize("options", [{}, IMAGES])
 def test_large_documents_are_described_whether_patched_or_in_pieces(db, options):
     c = db.create_collection("c", **options)

@@ -1,0 +1,78 @@
+"""Streams follow transactions whose writes take more to describe than one entry may hold."""
+
+import os
+
+import pytest
+from harness import wait_until
+from job_tools import make_leader
+from stream_tools import RandomWrites, contents, replay, take, take_through
+
+IMAGES = {"changeStreamPreAndPostImages": {"enabled": True}}
+VERSIONS = 30
+
+
+def rewrite(scans, session):
+    for version in range(1, VERSIONS + 1):
+        scan = {"version": version, "bytes": os.urandom(1 << 20)}
+        scans.replace_one({"_id": 1}, scan, session=session)
+
+
+def test_a_stream_gives_every_write_of_a_large_transaction_and_none_of_an_aborted_one(db):
+    db.c.insert_one({"_id": 1})
+    versions = [{"$match": {"ns.coll": "c"}}, {"$project": {"fullDocument.bytes": 0}}]
+    with db.watch(versions) as stream, db.client.start_session() as session:
+        with session.start_transaction():
+            rewrite(db.c, session)
+            session.abort_transaction()
+        with session.start_transaction():
+            rewrite(db.c, session)
+            db.c.insert_one({"_id": "outside"})
+        outside, *events = take(stream, 1 + VERSIONS)
+    assert outside["documentKey"] == {"_id": "outside"}
+    assert [each["fullDocument"]["version"] for each in events] == list(range(1, VERSIONS + 1))
+    assert len({(each["clusterTime"], each["txnNumber"]) for each in events}) == 1
+    for first in (0, 11, VERSIONS - 2):
+        with db.watch(versions, resume_after=events[first]["_id"], batch_size=2) as resumed:
+            assert take(resumed, VERSIONS - first - 1) == events[first + 1 :]
+
+
+@pytest.mark.parametrize("options", [{}, IMAGES])
+def test_its_events_are_those_of_the_same_writes_in_a_small_transaction(db, options):
+    def events_of(padding):
+        for name in "ab":
+            db.drop_collection(name)
+            db.create_collection(name, **options)
+        writes = RandomWrites(db, seed=1)
+        of_interest = [{"$match": {"ns.coll": {"$in": ["a", "b"]}}}]
+        images = {"full_document_before_change": "whenAvailable"}
+        with db.watch(of_interest, "whenAvailable", **images) as stream:
+            with db.client.start_session() as session, session.start_transaction():
+                for number in range(60):
+                    writes.statement(session)
+                    scan = {"number": number, "bytes": bytes(padding)}
+                    db.scans.replace_one({"_id": 1}, scan, upsert=True, session=session)
+            db.a.insert_one({"_id": "end"})
+            events = take_through(stream, "end")
+        db.a.delete_one({"_id": "end"})
+        assert replay(events) == contents(db, "ab")
+        varying = {"_id", "clusterTime", "wallTime", "lsid", "txnNumber"}
+        return [{name: event[name] for name in event.keys() - varying} for event in events]
+
+    db.create_collection("scans")
+    assert events_of(padding=1 << 20) == events_of(padding=1)
+
+
+def test_beside_a_member_of_0_6_0_it_gives_what_became_of_each_document(make_set, release_0_6_0):
+    members = make_set(2, start=False)
+    members.members[1].binary = release_0_6_0
+    make_leader(members.start(), members.members[0])
+    db = members.client.shop
+    with wait_until(db.watch, "set version 7") as stream:
+        db.c.insert_one({"_id": 1})
+        with db.client.start_session() as session, session.start_transaction():
+            for letter in "abcdefghijklmno":
+                db.c.update_one({"_id": 1}, {"$set": {"text": letter * 2**21}}, session=session)
+        db.end.insert_one({"_id": "end"})
+        events = take_through(stream, "end")
+    assert [each["operationType"] for each in events] == ["insert", "replace"]
+    assert replay(events) == contents(db, "c")
