@@ -11,3 +11,7 @@
 **Test.** `test_old_versions_of_documents_that_became_smaller_are_freed` in `tests/e2e/disks/test_dead_space.py`, and `FreeDeletedTest`.
 
 **Cost.** More compaction where over a quarter of a family is dead. Its effect on peak load was not measured.
+
+**Beside jobs** the sweeper rested until the disk was full. It now rests only beside a migration, whose snapshot keeps the old tables, so that a rewrite would free nothing. See
+[KB1503](kb1503-dead-data-discards-a-build.md). **Still open:** beside a running migration on a disk with room, old versions pass their share.
+`tests/known/test_old_versions_beside_a_migration.py` shows it.

@@ -13,4 +13,6 @@ when those change.
 
 **Cost.** Such a statement now gets error 257 unless it runs as a job.
 
-**Left.** A transaction of this kind that 0.6.0 has already logged is one atomic step, and still needs the memory of all its entries to apply.
+**What 0.6.0 had logged** still needed the memory of all its entries, at every start. Apply now weighs a large step first, and gives up an index that is past
+the leader's limits, which a job then builds again. See [measured steps](../design/measured-steps.md). `StepLimitsTest.AnEntryWithGigabytesOfEntriesCostsOnlyThatIndex`
+shows it. Until the build ends, that member lacks the index.

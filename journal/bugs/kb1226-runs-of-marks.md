@@ -14,5 +14,18 @@ collection to a job, whose scan objects to such a document. See [the design](../
 
 **Cost.** A collated scan that compares such a stored string fails.
 
-**Left.** Where 0.6.0 logged or stored such a string under a committed index, its key must still be made. Replaying that insert, deleting the
-document, migrating and validating each take as long as the insert did.
+## What 0.6.0 had logged or stored
+
+Replaying such an insert, deleting the document, migrating and validating each took as long as the insert did, and none could be stopped.
+
+**Fix.** Apply never makes such a key. For an insert or an update it [gives the index up](../design/measured-steps.md), and a job builds it again. A delete hides the
+entries as leftovers, which a scan of the index then removes. A job or a request that needs the key waits for a thread of its own, and can stop waiting.
+
+**What failed.** ICU reads a text through an iterator in `ucol_nextSortKeyPart`, which could have ended the work itself. With that, and with long runs sorted beforehand, a
+random test found a key that differed from `ucol_getSortKey`'s on its fifth Vietnamese string, and a run on short strings never ended. Keys must not change, so it was dropped
+without finding which of the two was at fault.
+
+**Test.** `tests/e2e/limits/test_old_costly_entries.py`, `CostlyKeysTest` and `StepLimitsTest`.
+
+**Cost.** Up to four abandoned keys go on at the lowest priority until they end or the member restarts. A delete during a migration or a build costs that index a new build.
+A delete within a transaction still makes the key, under the request's time limit.

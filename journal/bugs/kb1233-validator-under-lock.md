@@ -12,5 +12,6 @@ request's limits.
 
 **Test.** `test_compiling_a_validator_holds_up_no_other_collection`.
 
-**Left.** PCRE2 cannot be interrupted within one pattern, so a single pattern with hundreds of wide caseless ranges still passes its time limit by
-seconds, in a pool.
+**One pattern** with hundreds of wide caseless ranges still passed its time limit by seconds, since PCRE2 cannot be interrupted. A request's pattern is now refused if such
+ranges span over 50 million characters, which is 45 times all of Unicode. Counting ranges would have refused lists of emoji, whose ranges are narrow.
+`test_one_pattern_of_many_wide_caseless_ranges_is_refused_at_once` shows both. A stored validator with such a pattern refuses writes until it is changed.

@@ -11,8 +11,17 @@ it has yet to apply, the writes under way, and 32 MiB. Before it runs short it t
 still short. Once those with room are no majority, the leader refuses inserts and updates, after looking up a retry's earlier result.
 Skipping compactions that do not fit was rejected: a drop frees level 0 by a compaction, which would be skipped too.
 
-**Left.** A minority that runs out, or a disk that something else fills, still makes its member exit until there is room.
-
 **Test.** `test_a_majority_that_is_short_of_space_takes_only_reads_deletes_and_drops`, and `TemporaryFileTest`.
 
 **Cost.** A store of under 2 GiB can use about half of its disk, and a large one leaves 2 to 6 GiB, by this rule. Each statement reads one atomic flag.
+
+## Where the reserve makes no room
+
+A reserve file later covered a minority and other programs, but not a file system that cannot preallocate, or on which freeing makes no room. There a failed flush still
+stopped the member, at each start.
+
+**Fix.** While a member runs, a flush's table and the manifest wait for room, and try four times a second. A stop ends the wait, and the log is replayed.
+
+**Test.** `tests/e2e/disks/test_flush_without_reserve.py`.
+
+**Left.** A file system that reports the lack only at a sync has lost the bytes, and the member exits. So does one that cannot write a manifest as it opens the store.

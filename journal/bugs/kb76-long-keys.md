@@ -71,3 +71,17 @@ go on as before. See [the design](../design/pricing-collation.md).
 **Cost.** Values of 15 MB allow four indexes in a set.
 
 **Left.** Indexes that an earlier release built keep their memory. A build that resumes after a restart counts only what it scans from then on.
+
+## What earlier releases built: still open
+
+`tests/known/test_old_long_keys.py` measures it again, on six indexes that 0.6.0 builds. The test of the refusal measures the next start too, with the old limit of 300 MiB.
+
+These were weighed by reading the code, and not built.
+
+| Option | Why not |
+|---|---|
+| Give such an index up and build it again | The new index has two long bounds too, so the test's six would take as much |
+| A short record at each end of an index, and one compaction | RocksDB ends a compaction's table by its size, which a partitioner can only lower. The next write there would cut it into tables of a few keys again. Release 0.6.0's `validate` would also report the records |
+| Drop the index | It is the user's, and may be unique |
+
+The first start cannot be bounded in any case, since RocksDB reads every bound from its manifest as it opens. A bound needs a format with long keys outside RocksDB.

@@ -4,7 +4,8 @@
 5,000 combining marks, and 14 s for 20,000. Apply makes keys, so one such string stopped a set.
 
 **Decision.** A linear pass prices a string as its bytes, plus each mark's place in its run past the eighth. Whoever may still say no uses that price: a
-request, the leader's check of a write, and the scan of a build that has not committed. Apply, migrations, late builds and `validate` never refuse.
+request, the leader's check of a write, and the scan of a build that has not committed. Migrations, late builds and `validate` never refuse, and apply
+[does without the key](measured-steps.md).
 
 | Option | Why not |
 |---|---|

@@ -4,11 +4,13 @@
 
 **The leader.** Each member appends three numbers to its gossip, which earlier releases ignore: its room for inserts and updates, for deletes, and for the copies of documents
 that deletes keep. The leader takes what a majority of the voters have, and assumes its own room for a member that sends none. A write counts its log, its pieces, its whole
-documents and its index entries. Reports lag, so the leader also counts what it admitted in the last second, and a write waits if only that is in its way.
+documents and its index entries. A report also names the position that its member had applied. The leader keeps a running sum of what it logs, marks it by position
+five times a second, and takes from each member's room what came after its report. A write waits if only that, or writes that are not logged yet, are in its way.
 
-Writes that need up to 4 MiB, and deletes up to 1 MiB without copies, skip the check. They take no lock, and the margins between the lines are for them.
+Deletes of up to 1 MiB without copies skip the check, and writes of up to 64 KiB take no lock. At first the leader counted only large writes, for a second, and then for eight.
+Both were guesses at apply's lag, and both failed (KB1461, KB1506).
 
-**Apply.** It asks between steps, and before a commit of pieces with the bytes of its documents. At a refusal it returns early, so it waits with no lock and can be stopped.
+**Apply.** It asks between steps, and [with the bytes of each larger step](measured-steps.md). At a refusal it returns early, so it waits with no lock and can be stopped.
 
 **Options that were rejected, by reading.**
 
@@ -18,4 +20,4 @@ Writes that need up to 4 MiB, and deletes up to 1 MiB without copies, skip the c
 - The first version had apply ask for the memory of the prepared layer. For a delete that is far more than the leader had counted, so every member could have waited for ever,
   with the drop that would help behind it. Apply must never ask for more than the leader did.
 
-**Limits.** Apply does not count a commit's index entries, and the reserve grows only as the commit settles.
+**Limits.** The reserve grows, and a report shows a commit of pieces, only as it settles. A new leader does not know what its predecessor logged for a member that lags.
