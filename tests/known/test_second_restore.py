@@ -4,6 +4,7 @@ import shutil
 import time
 
 import pytest
+from backup_tools import set_origin
 from harness import underway, wait_until
 from known_bugs import known_bug
 from replica_tools import preload, reconfigure
@@ -38,7 +39,7 @@ def test_a_restore_outranks_every_earlier_set(make_set, tmp_path, case):
         return election()
 
     if case == "no time in the backup":  # As before release 0.5.
-        (tmp_path / "first" / "ORIGIN").unlink()
+        set_origin(tmp_path / "first", None)
     elif case == "a later backup was restored":
         restore("first")
         underway("backup", tmp_path / "second", "--uri", replica_set.uri)

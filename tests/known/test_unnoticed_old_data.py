@@ -5,6 +5,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
+from backup_tools import set_origin
 from harness import BINARY, underway, wait_until
 from known_bugs import known_bug
 from old_directories import FLAGS, unpack
@@ -84,7 +85,7 @@ def backups_at_one_position(make_set, binary, folder):
 def test_an_upgrade_finds_a_member_that_joined_on_another_backup(make_set, older, tmp_path):
     backups = backups_at_one_position(make_set, older, tmp_path)
     # Release 0.5.2 tells backups apart by this file, so it is now as blind as 0.5.0 was.
-    shutil.copy(backups[0] / "ORIGIN", backups[1])
+    set_origin(backups[1], (backups[0] / "ORIGIN").read_text())
     members = make_set(2, start=False)
     for member, backup in zip(members.members, backups, strict=True):
         member.binary = older

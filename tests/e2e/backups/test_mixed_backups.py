@@ -4,9 +4,9 @@ import contextlib
 import json
 import shutil
 
-import bson
 import pymongo
 import pytest
+from backup_tools import set_origin
 from harness import underway, wait_until
 from pymongo.errors import PyMongoError
 from relay import relay, reply_to
@@ -43,10 +43,7 @@ def backups(make_set, tmp_path):
 def remove_origins(backups):
     """Releases before 0.5 wrote none."""
     for backup in backups:
-        (backup / "ORIGIN").unlink()
-        manifest = bson.decode((backup / "manifest").read_bytes())
-        del manifest["origin"]
-        (backup / "manifest").write_bytes(bson.encode(manifest))
+        set_origin(backup, None)
 
 
 def restore(members, backups):

@@ -5,6 +5,7 @@ import time
 
 import pymongo
 import pytest
+from backup_tools import set_origin
 from harness import underway, wait_until
 from replica_tools import await_log, preload, reconfigure, status
 
@@ -120,7 +121,7 @@ def test_a_first_start_that_was_cut_short_leaves_it_the_same_backup(make_set, tm
     old = make_set(1)
     old.client.shop.invoices.insert_one({"_id": "kept"})
     underway("backup", tmp_path / "backup", "--uri", old.uri)
-    (tmp_path / "backup" / "ORIGIN").unlink()  # As from a release before 0.5.
+    set_origin(tmp_path / "backup", None)  # As from a release before 0.5.
     members = make_set(2, start=False)
     for member in members.members:
         underway("restore", tmp_path / "backup", "--dir", member.dir)
