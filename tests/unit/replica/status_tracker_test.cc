@@ -135,7 +135,7 @@ TEST(UpgradeFloor, GossipTellsTheReleaseAndAnOlderOneHasNoVoteInAForce) {
   const auto counts = [&] {
     return ForceVeto(log.tracker).Counts("store:1", VoteWithoutLog(), {});
   };
-  constexpr size_t kUnmeasuredRoomBytes = 30;
+  constexpr size_t kUnmeasuredRoomBytes = 31;  // With its position.
   const size_t added_since = sizeof(UNDERWAY_VERSION) + sizeof(uint64_t) + 1 + kUnmeasuredRoomBytes;
   EXPECT_FALSE(counts());
   EXPECT_EQ(release_without(0), UNDERWAY_VERSION);
