@@ -7,6 +7,7 @@ import hmac
 import pytest
 from bson import Binary
 from hammer import Hammer
+from harness import wait_until
 from locked_set import make_locked_set
 from mongodb import MongoSet
 from refusals import refused
@@ -205,6 +206,7 @@ def test_no_snapshot_has_a_part_of_a_restores_users(make_set):
     restore(client, first, db="")
     seen = set()
     with Hammer(lambda: seen.add(client.admin.command("count", "system.users")["n"]), threads=2):
+        wait_until(lambda: seen, "a first count")
         for users in (second, first, second):
             restore(client, users, db="", drop=True)
     assert seen == {30}
