@@ -6,4 +6,4 @@ It showed when a test began to create its first user with the key. A force and a
 
 **Fix.** A member accepts the proof of either spelling.
 
-**Test.** `test_keys_and_passwords_work_however_an_editor_saved_them` in `tests/e2e/security/test_operator_files.py`.
+**Test.** `test_a_key_that_an_editor_has_marked_is_proved_by_the_plain_one` in `tests/e2e/security/test_first_user.py`.

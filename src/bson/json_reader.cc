@@ -209,6 +209,12 @@ class Wrapper {
   const View object_;
 };
 
+// $elemMatch takes operators, and no value.
+std::optional<OwnedValue> UnwrapField(std::string_view name, View object) {
+  if (name == "$elemMatch" && !object["$regex"].missing()) return std::nullopt;
+  return Wrapper(object).Unwrap();
+}
+
 Document UnwrapFields(View plain) {
   Builder out;
   for (const auto& [name, value] : plain) {
@@ -216,9 +222,7 @@ Document UnwrapFields(View plain) {
       out.Add(name, UnwrapFields(value.AsView()).view().AsArray());
     } else if (!value.is(Type::kDocument)) {
       out.Add(name, value);
-    } else if (name == "$elemMatch" && !value.AsView()["$regex"].missing()) {
-      out.Add(name, UnwrapFields(value.AsView()).view());  // It takes operators, and no value.
-    } else if (const std::optional<OwnedValue> unwrapped = Wrapper(value.AsView()).Unwrap()) {
+    } else if (const std::optional<OwnedValue> unwrapped = UnwrapField(name, value.AsView())) {
       out.Add(name, unwrapped->value());
     } else {
       out.Add(name, UnwrapFields(value.AsView()).view());

@@ -115,6 +115,17 @@ def test_the_manual_lists_every_metric(make_set):
     assert set(listed) == {*served, "archive_age_seconds"}  # That needs an archive.
 
 
+def test_logins_for_metrics_are_logged_and_guesses_are_limited(make_set, tmp_path):
+    """KB1203, KB1364"""
+    members = make_set(1, flags=["--auth", *key_flags(tmp_path / "key")], start=False)
+    (port,) = start_with_http(members)
+    create_first_user(members.start(), "root", "secret", "root")
+    assert get(port, "/metrics", "root:secret")[0] == 200
+    wait_until(lambda: '"event":"login"' in members.members[0].log(), "the audit line")
+    wait_until(lambda: get(port, "/metrics", "root:wrong")[0] == 429, "the limit")
+    wait_until(lambda: get(port, "/metrics", "root:secret")[0] == 200, "a turn")
+
+
 def test_metrics_need_a_login_when_the_member_does(make_set, tmp_path):
     members = make_set(1, flags=["--auth", *key_flags(tmp_path / "key")], start=False)
     (port,) = start_with_http(members)

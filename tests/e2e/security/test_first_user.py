@@ -4,10 +4,11 @@ import hmac
 import os
 import subprocess
 import sys
+from codecs import BOM_UTF8
 
 import pytest
 from harness import underway
-from locked_set import key_flags
+from locked_set import ROOT, create_first_user, key_flags
 from raw_wire import Raw
 from relay import relay
 
@@ -69,3 +70,13 @@ def test_the_command_line_proves_the_key(members, tmp_path):
     assert refused.returncode == 1 and "not this member's key" in refused.stderr
     underway(*create, "--key-file", tmp_path / "key")
     assert members.new_client(username="ops", password="secret").admin.command("serverStatus")["ok"]
+
+
+def test_a_key_that_an_editor_has_marked_is_proved_by_the_plain_one(make_set, tmp_path):
+    members = make_set(1, ["--auth", *key_flags(tmp_path / "key")], start=False)
+    plain = (tmp_path / "key").read_bytes()
+    (tmp_path / "key").write_bytes(BOM_UTF8 + plain)
+    members.start()
+    (tmp_path / "key").write_bytes(plain)
+    create_first_user(members)
+    assert members.new_client(**ROOT).admin.command("usersInfo")["users"]

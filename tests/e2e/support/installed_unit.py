@@ -12,7 +12,7 @@ import tempfile
 from pathlib import Path
 
 from harness import ReplicaSet, wait_until
-from locked_set import create_first_user, key_flags, tls_flags
+from locked_set import key_flags, tls_flags
 
 
 def settings(text):
@@ -63,8 +63,7 @@ def check(root, prefix, members):
     ]
     members.start()
     assert member.hello()["setName"] == variables["SET"] and serves(first)
-    member.flags = ["--key-file", etc / "key"]
-    create_first_user(members, "root", "secret")
+    member.client.admin.command("createUser", "root", pwd="secret", roles=["admin"])
 
     (etc / "member.pem").write_text(second)
     subprocess.run(expand(unit["ExecReload"], {"MAINPID": str(member.process.pid)}), check=True)
