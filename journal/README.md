@@ -121,6 +121,8 @@ The lists below say what each design note decided.
 - [Changing the members' key](design/changing-the-key.md): A member also accepts a second key, so the key changes in three rounds of restarts.
 - [Logins without a leader](design/logins-without-a-leader.md): A member without a leader reads changes to users from the unapplied end of its log.
 - [Rights are checked at the reply](design/rights-at-reply.md): Rights are checked again in one place, before any reply or error leaves.
+- [Set version 8](design/set-version-8.md): Users change in one entry, which needs a new set version.
+- [How long a member trusts its copy of the users](design/stale-users.md): A member trusts its copy of the users for 15 s, and is then read only with the key.
 
 ## Measuring and testing
 
