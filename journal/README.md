@@ -45,6 +45,7 @@ The lists below say what each design note decided.
 - [Fencing late statements](design/listing-fence.md): A statement that may be older than a listing of jobs is refused, and only a live client sends it again.
 - [Bounding the work of one document](design/bounded-work.md): The leader adds up a document's entries over all indexes, and refuses a write past 64 MiB.
 - [Logging that a session has skipped a number](design/logged-skips.md): A skipped `txnNumber` is logged, so that any leader refuses an equal write with that number.
+- [Apply measures a step before it writes](design/measured-steps.md): Each step of apply is measured before it writes, and waits for room.
 
 ## Queries
 
