@@ -12,7 +12,8 @@ afterwards left equal copies. So it has no test that fails every time.
 still lacks. `finish` still needs one moment at which every collection is equal, so it waits for as long as the replacements outrun the copy.
 
 **Then.** Once three collections have come and gone during a comparison, one of up to 20,000 documents that has appeared meanwhile no longer holds the pause up. The block stops the program that replaces it, and the pause
-copies and compares it. That lengthens the pause. A larger one is still awaited, since a pause that must fail is an outage for nothing. `test_a_small_collection_that_is_always_replaced_holds_up_no_finish` shows the first case.
+copies and compares it. That lengthens the pause. A larger one is still awaited, since a pause that must fail is an outage for nothing. `test_a_small_collection_that_is_always_replaced_holds_up_no_finish` shows the first case,
+and `tests/known/test_mirrors.py` the second.
 
 **Test.** A relay replaces the collection before each read of it: `test_a_collection_that_is_always_replaced_stops_no_other` in
 `tests/e2e/mirrors/test_one_collections_trouble.py`.

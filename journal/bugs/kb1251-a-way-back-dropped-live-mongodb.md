@@ -14,5 +14,6 @@ That costs a way back to MongoDB one more round trip for each batch.
 A drop cannot be in a transaction. So the collection is first renamed aside, and the look comes between that and its drop. If the hold has gone, it is renamed back. See [late requests](../design/late-requests-to-mongodb.md).
 
 **What remains.** A change of an index, an option, a view or a user that is on its way at a lift by hand still lands. It loses no document, and the manual says to stop `run` first.
+MongoDB takes no condition on its block with any of these, and none can be staged as a drop is. `tests/known/test_mongodbs_block.py` shows it.
 
 **Test.** `test_a_way_back_stops_once_the_old_set_takes_writes` and `test_a_way_backs_late_write_overwrites_none_of_live_mongodb` in `mirrors/test_giving_up.py`, and `test_a_way_backs_late_drop_leaves_live_mongodb_alone` in `mirrors/test_late_requests.py`. See [who owns the data](../design/who-owns-mirrored-data.md).

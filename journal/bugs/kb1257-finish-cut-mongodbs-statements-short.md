@@ -8,6 +8,9 @@ An independent, model-run check of 0.6.0 found it. An `updateMany` failed with e
 That covers every database, as the block does. A write that begins after the first of those looks can still be cut short, and fails openly. On a busy source a
 finish takes half a second longer, outside its pause.
 
+A later check suspected two gaps, and both were real: a pipeline that writes in a `getMore`, and one that runs on a follower. The mirror now looks for both, on each member that its URI reaches.
+`test_so_does_it_for_a_merge_that_the_leader_does_not_show` shows them.
+
 **Why the rest has no fix.** MongoDB's block fails a running statement at its next yield, and nothing else stops new statements while it lets the running ones end. So one can always begin between the last look and the block.
 Failing the finish afterwards would not undo its first part. Its client gets error 371, and the copies agree. `tests/known/test_mongodbs_block.py` shows it.
 

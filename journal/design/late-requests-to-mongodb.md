@@ -25,4 +25,5 @@ The requests for MongoDB's block are recorded in the same way.
 A member that is down is not asked, so a request could still arrive there if that same process leads again. A proxy that opens a new connection for a held request also escapes. After a lift by hand,
 no finish is left to hold up, so only documents and collections are safe then.
 
-Each batch to MongoDB costs two more round trips, and each change of its catalog two majority writes and three reads. Neither was timed.
+Each batch to MongoDB costs two more round trips, and each change of its catalog two majority writes and three reads. On a busy machine, 400 MB were copied to one member in 70.1, 6.7 and 7.6 s before,
+and in 26.2, 6.5 and 9.8 s after, taken in turns. That shows no cost beyond the noise.

@@ -33,8 +33,11 @@ Their blocks on Underway have the epoch 0, which counts as sealed. On MongoDB a 
 
 ## What was checked
 
-`test_random_commands.py` runs random commands on three real sets, with kills, late requests and lifts by hand. It passed 20 seeds of 25 steps. It is
-weak: release 0.6.0 failed only one seed of eight. A review had proposed a pure function and a simulator instead, which would try far more sequences, and sets that go back in time. That was not built. The longer pause was not timed.
+`test_random_commands.py` runs random commands on three real sets, with kills, late requests and lifts by hand. Its first version was weak: release 0.6.0 failed only one seed of eight. It killed each `run`
+before the next command, and its applications only inserted. Now a `run` stays alive through lifts and drops, applications replace, rename and drop collections, finishes are repeated, drops arrive late, and
+sets go back to old disks. Release 0.6.0 fails seven seeds of eight, by lost data, two writers or none. This release passed 40 seeds of 40 steps. It moves one database, and no firm.
+
+A review had proposed a pure function and a simulator instead, which would try far more sequences. That was not built, since the decisions depend on what both servers really do. The longer pause was not timed.
 
 The first check's load was run again for four minutes each between MongoDB and Underway, two Underway sets and two MongoDB sets. Under kills, freezes and
 step-downs, all 48 finishes left equal sides and one writer.

@@ -149,6 +149,7 @@ void Copier::Add(Changes changes) {
       if (!collection.differing.empty())
         collection.differing.erase(collation::Key(id, collection.pair.collator));
     }
+    collection.changed += std::ssize(changed.ids);
     changed.ids.merge(collection.to_copy);
     collection.to_copy = std::move(changed.ids);
   }
@@ -416,7 +417,7 @@ void Copier::NoteDifference(Collection& collection, bson::Value id) {
 
 bool Copier::IsFleeting(const Collection& collection) const {
   return collection.is_recent && replacements_ >= kLeastReplacements &&
-         collection.pair.documents <= kMaxFleetingDocuments;
+         collection.pair.documents + collection.changed <= kMaxFleetingDocuments;
 }
 
 bool Copier::has_fleeting() const {

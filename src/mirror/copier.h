@@ -54,6 +54,7 @@ class Copier {
     uint64_t overflowed_at = 0;
     int overflows = 0;       // Since it was last whole.
     bool is_recent = false;  // It has appeared during the comparison.
+    int64_t changed = 0;     // How many `_id`s the changes have named, which bounds its growth.
     std::optional<Failure> failure;
     int index_failures = 0;  // In a row. They and the next are the Indexer's.
     Deadline index_at;

@@ -17,19 +17,34 @@ bool LongWrites::AreRunning(Link& source) {
         {"active": true, "client": {"$exists": true}, "transaction": {"$exists": false}, "$or": [
           {"op": {"$in": ["insert", "update", "remove"]}},
           {"command.pipeline.$merge": {"$exists": true}},
-          {"command.pipeline.$out": {"$exists": true}}]}]}},
+          {"command.pipeline.$out": {"$exists": true}},
+          {"cursor.originatingCommand.pipeline.$merge": {"$exists": true}},
+          {"cursor.originatingCommand.pipeline.$out": {"$exists": true}}]}]}},
       {"$project": {"opid": 1, "builds": "$command.createIndexes"}}]})");
   if (source.set().is_underway) return false;
   if (Clock::now() < look_at_) return true;
   const bool is_first = seen_.empty() || Clock::now() > look_at_ + 10 * kLongWrite;
-  std::set<int64_t> running;
+  Operations running;
   bool is_long = false;
-  source.ForEach("admin", kList, [&](bson::View operation) {
-    const int64_t id = ToInteger(bson::Field(operation, "opid"));
+  const auto note = [&](const std::string& member, bson::View operation) {
+    const std::pair id(member, ToInteger(bson::Field(operation, "opid")));
     running.insert(id);
     is_long |= is_first || seen_.contains(id) || !operation["builds"].missing();
-  });
-  seen_ = is_long ? std::move(running) : std::set<int64_t>();
+  };
+  source.ForEach("admin", kList, [&](bson::View operation) { note("", operation); });
+  // A follower runs a pipeline itself, and sends only short writes to the leader.
+  const client::TopologyView view = source.topology()->Current();
+  for (const client::Server& server : view.servers) {
+    if (server.role != client::Role::kFollower) continue;
+    try {
+      source.ForEachOn(server.address, "admin", kList, [&](bson::View operation) {
+        if (operation["builds"].missing()) note(server.address, operation);
+      });
+    } catch (const Error& error) {
+      if (!client::MayRetry(error)) throw;
+    }
+  }
+  seen_ = is_long ? std::move(running) : Operations();
   if (is_long) look_at_ = Clock::now() + kLongWrite;
   return is_long;
 }

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <set>
+#include <string>
+#include <utility>
 
 #include "mirror/link.h"
 
@@ -15,7 +17,9 @@ class LongWrites {
   bool AreRunning(Link& source);
 
  private:
-  std::set<int64_t> seen_;  // The writes' operation ids, at the last look.
+  using Operations = std::set<std::pair<std::string, int64_t>>;  // Members, and their ids.
+
+  Operations seen_;  // At the last look.
   Deadline look_at_;
 };
 

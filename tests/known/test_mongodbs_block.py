@@ -12,7 +12,7 @@ from locked_set import key_flags
 from mirror_tools import BODY_OFFSET, watched_mirror
 from mongodb import MongoSet
 from relay import relay
-from write_blocks import writers
+from write_blocks import lift_by_hand, move, writers
 
 LIMIT = 10
 
@@ -82,3 +82,22 @@ def test_a_statement_that_begins_just_before_the_pause_is_whole(make_set, make_m
     with ThreadPoolExecutor() as pool, watched_mirror(make_mirror, old, new, before) as mirror:
         mirror.finish()
     assert new.client.shop.c.count_documents({"fee": 1}) in (0, 20)
+
+
+@known_bug("KB1251", "a change of an index that is on its way to MongoDB outlasts a lift by hand")
+def test_a_way_backs_late_change_leaves_live_mongodbs_indexes_alone(make_set, make_mirror):
+    old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    old.client.shop.c.create_index("n")
+    move(make_mirror, old, new)
+
+    def answer(request, forward):
+        if next(decode_iter(request[BODY_OFFSET:])).get("dropIndexes") == "c":
+            lift_by_hand(old)
+        return forward(request)
+
+    with relay(old.members[0], answer) as address:
+        uris = (new.uri, f"mongodb://{address}/?directConnection=true")
+        back = make_mirror(new, old, uris=uris).start().following()
+        new.client.shop.c.drop_index("n_1")
+        back.exit_code()
+    assert "n_1" in old.client.shop.c.index_information()

@@ -3,13 +3,14 @@
 import contextlib
 import signal
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from types import SimpleNamespace
 
 import pytest
 from harness import wait_until
 from mirror_tools import assert_equal, watched_mirror
 from mongodb import WITH_FAIL_POINTS, MongoSet, fail_point
+from pymongo import ReadPreference
 from replica_tools import preload
 
 SLOW_BUILD = {"indexes": [{"name": "n", "key": {"n": 1}}], "docsPerSecond": 1, "wait": False}
@@ -178,6 +179,39 @@ def test_a_finish_waits_for_what_mongodbs_block_would_cut_short(make_set, make_m
         running.result()
         finish.result()
     assert_equal(mirror)
+
+
+@pytest.mark.parametrize("where", ["getMore", "follower"])
+def test_so_does_it_for_a_merge_that_the_leader_does_not_show(make_set, make_mirror, where):
+    """KB1257"""
+    source, target = make_set(2, WITH_FAIL_POINTS, kind=MongoSet), make_set(1, name="new")
+    member = source.followers()[0] if where == "follower" else source.leader()
+    source.client.shop.c.insert_many({"_id": n} for n in range(10))
+    source.wait_until_caught_up()
+    mirror = make_mirror(source, target).start().following()
+
+    def merge():
+        shop, stages = member.new_client().shop, [{"$set": {"fee": 1}}, {"$merge": "c"}]
+        options = {"read_preference": ReadPreference.NEAREST}
+        with shop.client.start_session() as session:
+            size = {"batchSize": 0} if where == "getMore" else {}
+            options |= {"session": session}
+            cursor = shop.command("aggregate", "c", pipeline=stages, cursor=size, **options)[
+                "cursor"
+            ]
+            if where == "getMore":
+                shop.command("getMore", cursor["id"], collection="c", **options)
+
+    with ThreadPoolExecutor(2) as pool:
+        with fail_point(member, "hangWhileBuildingDocumentSourceMergeBatch") as reach:
+            running = pool.submit(merge)
+            reach()
+            finish = pool.submit(mirror.finish)
+            wait_until(lambda: finish.done() or waits_for_jobs(mirror)())
+            wait([finish], timeout=2)  # It would pass at once.
+        running.result()
+        finish.result()
+    assert target.client.shop.c.count_documents({"fee": 1}) == 10
 
 
 def test_a_drop_of_a_database_that_mongodb_refuses_leaves_its_views(make_set, make_mirror):
