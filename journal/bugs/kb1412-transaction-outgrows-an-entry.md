@@ -1,10 +1,11 @@
-# KB1412 (rank 3). A transaction within the limits passes every statement, and cannot commit
+# KB1412: a transaction within the limits could not commit
 
-This bug is open. What follows is the account of the model-run tester that found it, whose script is not in the project. The cause comes from reading.
+**Found by** a model-run tester of this release's fixes.
 
-- **Script:** `transaction_outgrows_log_entry.py`.
-- **Promise:** T11, O1.
-- **Trigger:** 76,000 updates (15.7 MiB) that alternate between two indexed collections with images and names of 250 bytes. It is contrived.
-- **What happens:** the commit fails with 10334, "the write would log over 64 MiB at once".
-- **Cause:** `Draft::DescribeInOrder` (src/write/draft.cc) repeats the namespace for each run of writes, beside the document, its image and its old key fields. No limit of the transaction bounds that sum.
-- **Control:** the same writes, one collection after the other.
+**How it showed.** After 76,000 updates (15.7 MiB) by turns in two indexed collections with images and names of 250 bytes, the commit failed with error 10334.
+
+**Cause.** Each write logged its collection's name, its document, its image and its old indexed fields. No limit bounded that sum to the 64 MiB of an entry.
+
+**Fix.** An entry that is too large leaves out the old fields, which only save apply a read. Names, documents and images take about 57 MiB at most.
+
+**Test.** `LargeTransactionTest.OneThatWritesByTurnsWithinTheLimitsFitsAnEntry`.

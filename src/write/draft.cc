@@ -17,6 +17,7 @@ using effect::Kind;
 
 // Index entries take apply's memory, but none of the log, so more of them fit in a batch.
 constexpr size_t kEntryDiscount = 16;
+constexpr size_t kEntrySlackBytes = 1 << 10;  // For what the sequencer adds.
 
 namespace {
 
@@ -371,7 +372,15 @@ Sequenced Draft::SubmitTogether(std::deque<Draft>& drafts, std::string_view sess
   } else {
     for (const Draft& draft : drafts) transaction.parts.push_back(draft.Describe());
   }
-  std::string payload = effect::Encode({.body = std::move(transaction)});
+  effect::Entry entry{.body = std::move(transaction)};
+  std::string payload = effect::Encode(entry);
+  // Old fields only save apply a read, and the limits of a transaction bound all the rest.
+  if (payload.size() > replica::kMaxPayloadBytes - kEntrySlackBytes) {
+    for (effect::Writes& part : std::get<effect::Transaction>(entry.body).parts) {
+      for (effect::Write& write : part.writes) write.old_fields.reset();
+    }
+    payload = effect::Encode(entry);
+  }
   // The overlay keeps an entry's items alive through any one of its batches.
   const auto batches = std::make_shared<std::vector<Batch>>(drafts.size());
   std::vector<Sequencer::Part> parts;
