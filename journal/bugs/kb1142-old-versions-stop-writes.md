@@ -12,6 +12,8 @@
 
 **Cost.** More compaction where over a quarter of a family is dead. Its effect on peak load was not measured.
 
-**Beside jobs** the sweeper rested until the disk was full. It now rests only beside a migration, whose snapshot keeps the old tables, so that a rewrite would free nothing. See
-[KB1503](kb1503-dead-data-discards-a-build.md). **Still open:** beside a running migration on a disk with room, old versions pass their share.
+**Beside jobs** the sweeper rested until the disk was full. It now rests only beside a migration, whose snapshot keeps the old tables, and only if the
+disk lacks room for three more stores. See
+[KB1503](kb1503-dead-data-discards-a-build.md). **Still open:** there, old versions pass their share until the migration has to wait. Sweeping only other collections was
+weighed by reading, but a table of level 0 spans them all.
 `tests/known/test_old_versions_beside_a_migration.py` shows it.

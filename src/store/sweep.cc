@@ -14,6 +14,8 @@ using runtime::Pressure;
 
 // Less dropped data is not worth anyone's snapshot.
 constexpr uint64_t kLeastPinnedBytes = 4 << 20;
+// Its new copy and runs, and the tables that replace those that it keeps.
+constexpr uint64_t kStoresBesideMigration = 3;
 constexpr auto kSearchInterval = std::chrono::seconds(5);
 constexpr auto kFlushInterval = std::chrono::seconds(5);  // Unless the disk is full.
 
@@ -113,9 +115,11 @@ bool Sweep::Step(const std::function<uint64_t()>& room, Pressure pressure) {
   std::shared_ptr<const Snapshot> snapshot = store_.Current();
   const std::shared_ptr<Database> database = snapshot->database_;
   if (pressure == Pressure::kNone && JobsLackRoom(*snapshot)) pressure = Pressure::kTight;
-  // A migration keeps the tables that it began with, so rewriting those would only take room.
+  // A migration keeps the tables that it began with, so rewriting those may take the room it needs.
   const bool rests = pressure != Pressure::kFull && database->postponer().has_jobs() &&
-                     std::ranges::any_of(snapshot->unfinished(), Migrates);
+                     std::ranges::any_of(snapshot->unfinished(), Migrates) &&
+                     store_.ledger()->Room(runtime::Claim::kJobs) <
+                         kStoresBesideMigration * database->Property(Properties::kLiveSstFilesSize);
   const bool has_begun_job = std::ranges::any_of(snapshot->unfinished(), HasBegunJob);
   std::vector<engine::SweptFamily> families = Describe(*snapshot);
   uint64_t seen_bytes = 0, dropped_at = 0;

@@ -81,3 +81,25 @@ def test_a_delete_frees_space_for_a_migration_that_has_begun(make_set, tmp_path)
     job.wait(member, lambda state: "space" in state.get("note", ""), "the wait for space")
     shop.scans.delete_many({"firm": {"$gte": 0}})
     wait_until(lambda: table_bytes(member) < 20 << 20, "the space of the scans", timeout=15)
+
+
+def shrink_beside_a_migration(make_set, tmp_path, disk_mib):
+    members = make_set(1, start=False)
+    [member] = members.members
+    preload(member, "small_disk")
+    member.env |= {"DISK_DIR": str(tmp_path), "DISK_BYTES": str(disk_mib << 20)}
+    shop = members.start().client.shop
+    shop.scans.insert_many({"_id": n, "pdf": os.urandom(1_000_000)} for n in range(150))
+    shop.rows.insert_many({"firm": n} for n in range(2000))
+    member.stop()
+    members.start()
+    shop = member.client.shop
+    reply = shop.command("migrate", "rows", to=2, clusterBy="firm", docsPerSecond=2)
+    Job(members, reply["jobId"]).wait(member, lambda state: state.get("docsDone"), "the scan")
+    shop.scans.update_many({}, {"$unset": {"pdf": 1}})
+    return member
+
+
+def test_old_versions_are_freed_beside_a_migration_on_a_disk_with_room(make_set, tmp_path):
+    member = shrink_beside_a_migration(make_set, tmp_path, 4000)
+    wait_until(lambda: table_bytes(member) < 40 << 20, "the space of the scans")
