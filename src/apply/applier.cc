@@ -58,6 +58,11 @@ void PrefetchEntry(std::string_view payload) {
 // Queries do without the index until a job has built it again.
 void GiveUp(store::IndexOfCollection index, Position position, Step& step) {
   const catalog::Collection& definition = step.before().FindCollection(index.first)->definition();
+  if (index.second == store::kNextCopy) {
+    LogWarning("log entry {} is too costly for the migration of {}: it starts again", position,
+               definition.ns);
+    return step.AbandonCopy(index.first);
+  }
   const store::Target* target = step.layout(index.first).live.FindIndex(index.second);
   if (target == nullptr) return;
   LogWarning("log entry {} is too costly for the index {} of {}: it is built again", position,

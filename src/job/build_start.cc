@@ -152,8 +152,8 @@ void Builder::Abandon() {
   const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
   const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
   Work discard{Work::Kind::kDiscard, work_.record, work_.collection};
-  for (const store::Target& target :
-       migrating() ? collection.layout().next->targets : Unfinished(collection)) {
+  const std::optional<store::Copy>& next = collection.layout().next;
+  for (const store::Target& target : migrating() && next ? next->targets : Unfinished(collection)) {
     discard.discarded.push_back(target.prefix);
   }
   if (migrating()) DropComparison();

@@ -42,6 +42,7 @@ Comparison::Comparison(const Environment& env, catalog::CollectionId id) : env_(
   state_.targets = {layout.live.documents().prefix};
   if (deferral_) state_.deferral = deferral_->buffer;
   const bool both = !deferral_ || layout.released();
+  if (both && !layout.next) Fail(Code::kIndexBuildAborted, "the job's copy was dropped");
   if (both) state_.targets.push_back(layout.next->documents().prefix);
   if (both && layout.next->format.version == 2)
     state_.targets.push_back(layout.next->targets[1].prefix);

@@ -16,7 +16,7 @@ constexpr int64_t kMostUnwarmedDocuments = 1000;
 void Warm(const Environment& env, const std::shared_ptr<const store::Snapshot>& snapshot,
           catalog::CollectionId id, const std::function<bool(store::Warmer&)>& part) {
   const store::CollectionView& collection = FindCollection(*snapshot, id);
-  if (collection.count() <= kMostUnwarmedDocuments) return;
+  if (collection.count() <= kMostUnwarmedDocuments || !collection.layout().next) return;
   const size_t workers = env.Threads();
   runtime::RunWorkers(env.store.scheduler(), env.TaskOptions(), workers, [&](size_t worker) {
     store::Warmer warmer(snapshot, collection, worker, workers);

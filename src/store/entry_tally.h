@@ -20,6 +20,8 @@ namespace underway::store {
 inline constexpr size_t kMaxChangeEntryBytes = size_t{256} << 20;
 
 using IndexOfCollection = std::pair<catalog::CollectionId, catalog::IndexId>;
+// In place of an index: the collection's next copy, whose migration can start again unnoticed.
+inline constexpr catalog::IndexId kNextCopy = 0;
 using GivenUp = std::vector<IndexOfCollection>;
 
 class EntryTally {
@@ -40,7 +42,7 @@ class EntryTally {
   }
   void Withdraw(uint64_t bytes) { bytes_ -= bytes; }
   // A document's entries were not made.
-  void Omit(IndexOfCollection index) { omitted_ = index; }
+  void Omit(IndexOfCollection index) { omitted_ = omitted_.value_or(index); }
 
   // If there is one, the batch that was counted is not whole, or too large to write.
   std::optional<IndexOfCollection> Excess() const {

@@ -29,7 +29,7 @@ const Target* Layout::Find(Prefix prefix) const {
 std::vector<catalog::IndexId> Layout::MissingIndexes() const {
   std::vector<catalog::IndexId> missing;
   for (const Target& target : live.targets) {
-    if (target.kind == TargetKind::kIndex && target.mode == Mode::kDirect &&
+    if (target.kind == TargetKind::kIndex && target.mode == Mode::kDirect && next &&
         next->FindIndex(target.index) == nullptr) {
       missing.push_back(target.index);
     }
