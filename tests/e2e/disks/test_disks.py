@@ -292,12 +292,11 @@ def test_a_sync_that_fails_during_a_start_removes_the_mark(make_set):
     assert "cannot sync" in member.log() and not has_mark(member)
 
 
-@pytest.mark.parametrize("kind", ["sync", "full"])
-def test_a_store_that_cannot_flush_stops_the_member_and_loses_nothing(make_set, kind):
+def test_a_store_that_cannot_flush_stops_the_member_and_loses_nothing(make_set):
     """Catalogue row R7: the counter would show an entry skipped or applied twice."""
     members, disks = start_with_faulty_disks(make_set)
     failing = members.followers()[0]
-    disks[failing].fail(kind, "store")
+    disks[failing].fail("sync", "store")
     count = 0
     while failing.running:
         members.client.shop.counter.update_one({"_id": 0}, {"$inc": {"n": 1}}, upsert=True)
@@ -308,6 +307,25 @@ def test_a_store_that_cannot_flush_stops_the_member_and_loses_nothing(make_set, 
     assert "once the cause is gone" in failing.log()
     disks[failing].heal()
     members.start().wait_until_caught_up()
+    assert failing.client.shop.counter.find_one()["n"] == count
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_store_without_room_to_flush_waits_and_loses_nothing(make_set, crashes):
+    """The same, where the member can go on."""
+    members, disks = start_with_faulty_disks(make_set)
+    failing = members.followers()[0]
+    disks[failing].fail("full", "store")
+    count = 0
+    while "the store waits for room" not in failing.log():
+        members.client.shop.counter.update_one({"_id": 0}, {"$inc": {"n": 1}}, upsert=True)
+        write_padding(members)
+        count += 1
+        assert count < 1000
+    if crashes:
+        failing.kill()
+    disks[failing].heal()
+    (members.start() if crashes else members).wait_until_caught_up()
     assert failing.client.shop.counter.find_one()["n"] == count
 
 
