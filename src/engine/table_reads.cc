@@ -160,6 +160,8 @@ class LocalFiles : public rocksdb::FileSystemWrapper {
                       rocksdb::IODebugContext* /*debug*/) override {
     if (access(path.c_str(), F_OK) == 0) return IOStatus::OK();
     if (errno == ENOENT || errno == ENOTDIR) return IOStatus::NotFound();
+    // A checkpoint looks for old write-ahead logs, of which there are none, and aborts at an error.
+    if (path.ends_with("/archive")) return IOStatus::NotFound();
     return FromErrno(path);
   }
 

@@ -1,7 +1,6 @@
 """One member's files are damaged, cut short and removed during builds, migrations and copies.
 
-DAMAGE_SEED and DAMAGE_ROUNDS choose other and longer runs. DAMAGE_EVERY_KIND adds nine that do each
-harm to each kind of file.
+DAMAGE_SEED and DAMAGE_ROUNDS choose other and longer runs.
 """
 
 import os
@@ -16,7 +15,6 @@ from replica_tools import SHORT_RETENTION, outrun_retention, overwrite
 
 SEED = int(os.environ.get("DAMAGE_SEED", "1"))
 ROUNDS = int(os.environ.get("DAMAGE_ROUNDS", "3"))
-EVERY_KIND = "DAMAGE_EVERY_KIND" in os.environ
 KINDS = [
     "UNDERWAY",
     "job-progress",
@@ -61,7 +59,6 @@ def test_no_harm_to_one_member_gives_a_wrong_answer_or_a_loss(make_set, work):
         )
 
 
-@pytest.mark.skipif(not EVERY_KIND, reason="it takes minutes: set DAMAGE_EVERY_KIND=1")
 @pytest.mark.parametrize("harm", HARMS)
 @pytest.mark.parametrize("work", WORKS)
 def test_every_kind_of_file_that_a_member_has_can_be_harmed(make_set, work, harm):
