@@ -13,3 +13,10 @@ the source of 7.8.3 was not at hand, so the triggers were tried on the library.
 failed ingest. The tests passed without them, so they were taken out. The tests stay, for any other version of the library.
 
 **Cost.** One short call for each family every 5 s, while writes are slowed.
+
+## The guard is tested
+
+A hang of this kind can be provoked in 7.8.3, though it may not be the one that 8.7 fixed. A manual compaction takes every table of a full level 0.
+RocksDB's own then finds nothing to pick, and forgets the family. The manual one fails for lack of room, and nothing reminds RocksDB.
+`FullLevel0Test.ACompactionThatRocksDbHasMissedIsScheduled` does that. With the guard, level 0 was empty after 5 s. Without it, level 0 was
+unchanged after a minute, and writes stood still.

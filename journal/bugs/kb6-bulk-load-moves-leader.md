@@ -18,3 +18,23 @@ memtable fills no faster than flushes end. In the same load the leader's apply t
 
 **Cost.** One uncontended lock in each step. A flush always has work queued while steps wait. A leader whose flushes hang fills its last memtable more
 slowly, so it yields up to three times later, and serves meanwhile.
+
+## The rest: the stop at 80 tables
+
+**Found by** the fix above, which left it open.
+
+**How it showed.** In a test whose compactions all find no room, a write behind 85 tables had not ended after a minute. On a member that is the end
+of apply, and so of the deletes and drops that would give the compactions room.
+
+**Cause.** RocksDB holds writes until level 0 shrinks, whether or not a compaction can succeed.
+
+**Fix.** If a compaction has been put off while writes are slowed, the store counts level 0 afresh from its present height, as it already did after
+a restart. It looks every 5 s, and the usual limits return once level 0 is low.
+
+**Kept on purpose.** While a compaction does run, 80 tables still hold writes until it ends. Without that, a member whose disk is too slow for its
+load would let level 0 grow without a bound. Replacing RocksDB's slowing with the store's own was considered and not built: RocksDB also takes more
+compaction threads by the same limits.
+
+**Test.** `FullLevel0Test.WritesGoOnWhileCompactionsLackRoom`.
+
+**Cost.** On a full disk, level 0 can pass 80 tables, and reads slow down with it.

@@ -11,8 +11,8 @@ inline constexpr int kStoppedAtTables = 80;
 inline constexpr int kManyTables = kSlowedAtTables / 2;
 inline constexpr int kNearStallTables = kSlowedAtTables * 3 / 4;
 
-// For a family that has just been opened. The compaction that was running has been lost, and replay
-// must not wait for all of it. So if level 0 is high, only tables beyond it count. Returns whether.
+// For a family whose compaction has been lost in a restart, or lacks room. Writes must not wait for
+// it. So if level 0 is high, only tables beyond it count. Returns whether.
 bool ExcuseLevel0(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family);
 // Undoes that if level 0 is low again, and returns whether.
 bool EndExcuse(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family);

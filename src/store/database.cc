@@ -21,6 +21,7 @@
 #include "engine/reserve_files.h"
 #include "engine/stalls.h"
 #include "engine/table_reads.h"
+#include "engine/textless_errors.h"
 #include "runtime/workers.h"
 #include "store/check.h"
 #include "store/column_collector.h"
@@ -106,6 +107,7 @@ class Database::Listener : public rocksdb::EventListener {
     if (reason == rocksdb::BackgroundErrorReason::kCompaction &&
         (engine::CompactionRoom::GaveUp(*status) || status->IsCorruption())) {
       const rocksdb::Status cause = std::exchange(*status, rocksdb::Status::OK());
+      if (!cause.IsCorruption()) database_.put_off_ = true;
       if (cause.IsCorruption() && !database_.retired_) {
         database_.damaged_ = true;
         database_.on_fault_(ToError(cause, "compact the store"));
@@ -113,6 +115,7 @@ class Database::Listener : public rocksdb::EventListener {
       return;
     }
     database_.Stop(ToError(*status, "flush or compact the store"));
+    *status = engine::WithoutText(*status);
   }
   // Recovery would flush, and a sync that follows a failed one proves nothing.
   void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*status*/,
@@ -163,9 +166,11 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
       }),
       key_filters_(std::make_shared<engine::KeyFilters>(static_cast<char>(Section::kData))),
       most_filter_bytes_(tuning.cache->GetCapacity()),
-      guarded_env_(rocksdb::NewCompositeEnv(std::make_shared<engine::CompactionRoom>(
-          engine::WithReserve(std::make_shared<engine::KeepAfterFailure>(env_, stopped_), *ledger_),
-          *ledger_))),
+      guarded_env_(rocksdb::NewCompositeEnv(
+          engine::WithoutLossMarks(std::make_shared<engine::CompactionRoom>(
+              engine::WithReserve(std::make_shared<engine::KeepAfterFailure>(env_, stopped_),
+                                  *ledger_),
+              *ledger_)))),
       values_(tuning.value_cache_bytes),
       group_heads_(std::make_unique<GroupHeads>(tuning.least_value_bytes / kValueBytesPerHeadByte)),
       table_memory_(tuning.table_memory) {
@@ -203,9 +208,7 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
       columns_->Add(ColumnFiles::Table::At(table.relative_filename, table.size));
     });
   }
-  for (rocksdb::ColumnFamilyHandle* handle : handles_) {
-    if (engine::ExcuseLevel0(*db_, handle)) excused_.push_back(handle);
-  }
+  ExcuseLevel0();
   for (size_t i = 0; i < kFamilyCount; ++i) {
     if (!HasOwnLookups(static_cast<Family>(i))) continue;
     lookups_[i] =
@@ -282,10 +285,21 @@ void Database::WatchStalls() {
     LogError("the store is damaged, so it is no longer compacted");
   }
   std::erase_if(excused_, [this](auto* handle) { return engine::EndExcuse(*db_, handle); });
+  const bool put_off = put_off_.exchange(false);
   if (excused_.empty() && !WritesAreSlowed()) return;
   // Slowed writes end few flushes, and the lag of apply makes the scheduler hold upkeep back.
   scheduler_->HurryUpkeep(runtime::Behind::kNearStall);
   for (rocksdb::ColumnFamilyHandle* handle : handles_) engine::ScheduleDueCompactions(*db_, handle);
+  // Waiting gives a compaction no room, and the deletes that would must be applied.
+  if (put_off && WritesAreSlowed()) ExcuseLevel0();
+}
+
+void Database::ExcuseLevel0() {
+  for (rocksdb::ColumnFamilyHandle* handle : handles_) {
+    if (engine::ExcuseLevel0(*db_, handle) && !std::ranges::count(excused_, handle)) {
+      excused_.push_back(handle);
+    }
+  }
 }
 
 uint64_t Database::PendingCompactionBytes() const {

@@ -168,6 +168,7 @@ class Database {
   void StartCompactors(int threads);
   void Postpone(uint64_t compaction_bytes);
   void WatchStalls();
+  void ExcuseLevel0();
   void ClaimRoomToFlush();
   void StartFlush();
   void OnFlushed(rocksdb::SequenceNumber newest);
@@ -214,6 +215,7 @@ class Database {
   std::atomic<uint64_t> unflushed_bytes_ = 0;
   std::atomic<uint64_t> flushing_bytes_ = 0;  // About.
   std::atomic<bool> damaged_ = false;         // A compaction has found that.
+  std::atomic<bool> put_off_ = false;         // One has lacked room since the watch last looked.
   std::atomic<Position> durable_position_;
   std::atomic<bool> stopped_ = false;
   std::atomic<bool> retired_ = false;

@@ -304,7 +304,9 @@ void Store::Ingest(std::span<TableWriter> tables, Flush flush) {
     // No snapshot reads a target in buffer mode, and files without sequence numbers stay put.
     ingest.options.snapshot_consistency = false;
   }
-  Require(database.db().IngestExternalFiles(families), "ingest table files");
+  const rocksdb::Status status = database.db().IngestExternalFiles(families);
+  if (!status.ok()) database.ThrowIfStopped();  // Only that error has the cause.
+  Require(status, "ingest table files");
   for (const auto& ingest : families) {
     engine::FitToSize(database.db(), ingest.column_family);
     database.OnTablesChanged(ingest.column_family);

@@ -1,8 +1,13 @@
 #include <rocksdb/env.h>
+#include <rocksdb/sst_file_writer.h>
 
 #include <future>
+#include <latch>
 #include <thread>
 
+#include "engine/properties.h"
+#include "engine/stalls.h"
+#include "store/database.h"
 #include "store/directory.h"
 #include "support/faulty_disk.h"
 #include "unit/store/fixture.h"
@@ -20,6 +25,20 @@ class CompactionsHeld {
     }
   }
   ~CompactionsHeld() { release_.set_value(); }
+
+  // Returns once the work that was queued has ended.
+  static void AwaitIdle() {
+    rocksdb::Env& env = *rocksdb::Env::Default();
+    const auto meeting = std::make_shared<std::latch>(env.GetBackgroundThreads(rocksdb::Env::LOW));
+    const auto meet = [](void* held) {
+      using Meeting = std::shared_ptr<std::latch>;
+      (*std::unique_ptr<Meeting>(static_cast<Meeting*>(held)))->arrive_and_wait();
+    };
+    for (int i = 0; i < env.GetBackgroundThreads(rocksdb::Env::LOW); ++i) {
+      env.Schedule(meet, new std::shared_ptr<std::latch>(meeting), rocksdb::Env::LOW);
+    }
+    meeting->wait();
+  }
 
  private:
   static void Wait(void* released) {
@@ -216,6 +235,74 @@ TEST_F(StoppedWritesTest, AHeadStartHoldsUpkeepBackOnlyUntilAStallIsNear) {
   PileUp(10);
   EXPECT_TRUE(UpkeepIsHurried());
   EXPECT_FALSE(store().statistics().writes_slowed);
+}
+
+// Level 0 stops writes, and no compaction has begun.
+class FullLevel0Test : public testing::Test {
+ protected:
+  FullLevel0Test() {
+    const std::string path = dir_.path() / "ingested";
+    for (int i = 0; i < engine::kStoppedAtTables + 5; ++i) {
+      rocksdb::SstFileWriter table({}, {});
+      CHECK(table.Open(path).ok() && table.Put("the same key", "").ok() && table.Finish().ok());
+      CHECK(database_.db().IngestExternalFile(family_, {path}, {}).ok());
+    }
+    disk_.SetFull(true);
+  }
+
+  // Whether a write ends. Afterwards compactions succeed, so that it does in any case.
+  bool WritesGoOn() {
+    auto write = std::async(std::launch::async, [&] {
+      rocksdb::WriteBatch batch;
+      CHECK(batch.Put("key", "").ok());
+      database_.Write(batch);
+    });
+    const bool ended = write.wait_for(std::chrono::minutes(1)) == std::future_status::ready;
+    disk_.SetHook(nullptr);
+    engine::ScheduleDueCompactions(database_.db(), family_);
+    write.get();
+    return ended;
+  }
+
+  static bool WritesTable(test::DiskOp op, const std::string& file) {
+    return op == test::DiskOp::kAppend && file.ends_with(".sst");
+  }
+
+  const test::TempDir dir_;
+  test::FaultyDisk disk_{dir_.path()};
+  Database database_{Tuning({.directory = dir_.path(), .env = disk_.env()}), dir_.path() / "db",
+                     /*create=*/true};
+  rocksdb::ColumnFamilyHandle* const family_ = database_.handle(Family::kIndexes);
+  std::optional<CompactionsHeld> compactions_{std::in_place};
+};
+
+TEST_F(FullLevel0Test, WritesGoOnWhileCompactionsLackRoom) {
+  ASSERT_TRUE(database_.WritesAreSlowed());
+  disk_.SetHook(WritesTable);
+  compactions_.reset();
+  EXPECT_TRUE(WritesGoOn());
+}
+
+// RocksDB looks while a manual compaction has every table, and not again once that has failed.
+TEST_F(FullLevel0Test, ACompactionThatRocksDbHasMissedIsScheduled) {
+  rocksdb::ColumnFamilyMetaData tables;
+  database_.db().GetColumnFamilyMetaData(family_, &tables);
+  std::vector<std::string> names;
+  for (const rocksdb::SstFileMetaData& table : tables.levels[0].files) names.push_back(table.name);
+  disk_.SetHook([&](test::DiskOp op, const std::string& file) {
+    if (!WritesTable(op, file) || !compactions_) return false;
+    compactions_.reset();
+    CompactionsHeld::AwaitIdle();
+    return true;
+  });
+  ASSERT_FALSE(database_.db().CompactFiles({}, family_, names, 1).ok());
+
+  const Deadline end = Clock::now() + std::chrono::minutes(1);
+  const auto is_full = [&] { return engine::CountTables(database_.db(), family_, 0) > 0; };
+  while (is_full() && Clock::now() < end)
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  EXPECT_FALSE(is_full());
+  EXPECT_TRUE(WritesGoOn());
 }
 
 }  // namespace
