@@ -80,6 +80,8 @@ store::Totals NetChanges::AddWrite(const store::CollectionView& collection, effe
   const auto [slot, fresh] = document_slots_.try_emplace({&collection, id_key}, documents_.size());
   if (fresh) documents_.push_back(ChangeOf(collection, id_key, write));
   store::DocumentChange& change = documents_[slot->second];
+  if (!fresh && change.document && change.patches.empty())
+    change.superseded.push_back(*change.document);
   if (!write.patch.empty()) {
     const bool deferred = collection.layout().Defers(id_key);
     const bool absent = collection.layout().partial && (fresh ? !change.existed : !change.document);

@@ -37,6 +37,19 @@ bool IsReady(const CollectionView& collection, const BoundTarget& bound) {
   });
 }
 
+// False if the keys of `version` meet no array that those of `next` do not, as for most writes.
+bool MayAddArrayMarks(const TargetFunction& function, bson::View version, bson::View next) {
+  const index::KeyGenerator* generator = function.generator();
+  if (generator == nullptr) return true;
+  if (generator->text() != nullptr) return false;
+  const auto may_add = [&](const index::KeyField& field) {
+    const bson::Value value = version[field.head];
+    return (value.is(bson::Type::kArray) || value.is(bson::Type::kDocument)) &&
+           (generator->partial() != nullptr || !value.Identical(next[field.head]));
+  };
+  return std::ranges::any_of(generator->fields(), may_add) && !function.IsTooCostly(version);
+}
+
 // With some to spare, or the next small record would have the large value copied again.
 void MakeRoom(rocksdb::WriteBatch& batch, size_t bytes) {
   const size_t needed = batch.GetDataSize() + bytes + kLargeValueBytes / 4;
@@ -87,7 +100,9 @@ void Batch::Absorb(Batch& other) {
 }
 
 void Batch::Change(const DocumentChange& change) {
-  if (!Defer(change)) ChangeStored(change);
+  if (Defer(change)) return;
+  MarkSuperseded(change);
+  ChangeStored(change);
 }
 
 // A layer can be withdrawn, so it holds a change whole or not at all.
@@ -266,15 +281,35 @@ bool Batch::Diff(const CollectionView& collection, const BoundTarget& bound, boo
   for (; next_old < old_.entries.size(); ++next_old)
     Route(bound, old_.entries[next_old].key, std::nullopt);
 
-  const std::pair added(target.prefix, new_.entries.multikey() & ~bound.multikey);
-  if (added.second == 0 || std::ranges::find(multikey_, added) != multikey_.end()) return true;
+  Mark(bound, new_.entries.multikey());
+  return true;
+}
+
+void Batch::MarkSuperseded(const DocumentChange& change) {
+  const CollectionView& collection = *change.collection;
+  for (size_t i = 0; i < change.superseded.size(); ++i) {
+    const bson::View version = change.superseded[i];
+    const bson::View next = i + 1 < change.superseded.size()
+                                ? change.superseded[i + 1]
+                                : change.document.value_or(bson::View());
+    new_.key.Assign(collection.layout().live, version);
+    for (const BoundTarget& bound : collection.targets()) {
+      if (!bound.live || !MayAddArrayMarks(*bound.function, version, next)) continue;
+      bound.function->Generate(version, new_.key, new_.entries);
+      Mark(bound, new_.entries.multikey());
+    }
+  }
+}
+
+void Batch::Mark(const BoundTarget& bound, uint32_t bits) {
+  const std::pair added(bound.target.prefix, bits & ~bound.multikey);
+  if (added.second == 0 || std::ranges::find(multikey_, added) != multikey_.end()) return;
   multikey_.push_back(added);
   Layer* const layer = std::exchange(layer_, nullptr);
-  for (uint32_t bits = added.second; bits != 0; bits &= bits - 1) {
+  for (bits = added.second; bits != 0; bits &= bits - 1) {
     Route(bound, MultikeyKey(std::countr_zero(bits)), "");
   }
   layer_ = layer;
-  return true;
 }
 
 void Batch::Route(const BoundTarget& bound, std::string_view key,

@@ -34,6 +34,9 @@ struct DocumentChange {
   // deferred earlier. If there are any, `document` means nothing.
   std::vector<std::string_view> patches;
   uint64_t earlier_patches = 0;
+  // The versions before `document` that the same step replaces, oldest first. They still mark the
+  // indexes, since marks decide a query's order and members divide the log into different steps.
+  std::vector<bson::View> superseded;
 };
 
 class Batch {
@@ -87,6 +90,8 @@ class Batch {
   void DiffAll(const DocumentChange& change, bool may_leave_over);
   void ReadOld(const DocumentChange& change);
   bool Diff(const CollectionView& collection, const BoundTarget& bound, bool moved);
+  void MarkSuperseded(const DocumentChange& change);
+  void Mark(const BoundTarget& bound, uint32_t bits);
   bool LeavesOver(const BoundTarget& bound);
   bool HasTooManyEntries(const BoundTarget& bound);
   // No document deletes.

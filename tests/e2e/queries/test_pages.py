@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from harness import wait_until
 from pymongo import IndexModel
 from refusals import refused
 
@@ -99,3 +100,29 @@ def test_the_reverse_of_the_natural_order_is_refused(db):
         with refused(2, "order of insertion"):
             db.c.find_one_and_delete({}, **option)
     assert db.c.count_documents({}) == 3
+
+
+def test_a_member_that_applies_an_insert_and_its_delete_at_once_has_the_same_order(make_set):
+    members = make_set(3)
+    # Several, since a step of apply may end between any two writes.
+    collections = [members.client.shop[f"c{n}"] for n in range(8)]
+    for c in collections:
+        c.create_index("lines.amount")
+        c.insert_many({"_id": n, "lines": [{"amount": n}, {"amount": 20 - n}]} for n in range(6))
+    members.wait_until_caught_up()
+    steady, restarted = members.followers()
+    restarted.stop()
+    for c in collections:
+        c.insert_one({"_id": "draft", "lines": [{"amount": [1, 2]}]})
+        members.wait_until_caught_up()
+        c.delete_one({"_id": "draft"})
+    members.start().wait_until_caught_up()
+
+    query = {"lines": {"$elemMatch": {"amount": {"$lte": 20, "$gte": 10}}}}
+
+    def page(member, name, skip):
+        c = member.client.shop[name]
+        return wait_until(lambda: [row["_id"] for row in c.find(query, skip=skip, limit=3)])
+
+    rows = [sorted(page(steady, c.name, 0) + page(restarted, c.name, 3)) for c in collections]
+    assert rows == [list(range(6))] * len(collections), rows
