@@ -132,6 +132,16 @@ Footer::Footer(const Input& input) {
   }
 }
 
+void CheckEnd(const Input& input) {
+  std::string directory;
+  std::string properties;
+  for (Block blocks(input.ReadBlock(Footer(input).directory, directory)); !blocks.done();) {
+    Reader value(blocks.NextValue());
+    if (blocks.key() == kPropertiesBlock)
+      input.ReadBlock({value.Varint(), value.Varint()}, properties);
+  }
+}
+
 Summary::Summary(const Input& input) {
   const Footer footer(input);
   index = footer.index;

@@ -130,6 +130,9 @@ struct Footer {
   Handle index;
 };
 
+// Checks the footer, and the blocks that list the others and hold the properties.
+void CheckEnd(const Input& input);
+
 // What the end of a table says of the rest.
 struct Summary {
   explicit Summary(const Input& input);

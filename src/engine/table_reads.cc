@@ -137,12 +137,13 @@ class SequentialFile : public rocksdb::FSSequentialFile {
   uint64_t offset_ = 0;
 };
 
-// RocksDB would allocate whatever size a footer names, and skip checksums if it says so.
-IOStatus CheckFooter(const ReadOnlyFile& file, const std::string& path, int fd) try {
+// RocksDB would allocate whatever size a footer names, and skip checksums if it says so. It also
+// parses the properties before it checks them, and aborts at some flaws.
+IOStatus CheckEnd(const ReadOnlyFile& file, const std::string& path, int fd) try {
   struct stat found{};
   if (fstat(fd, &found) != 0) return FromErrno(path);
   const sst::Input input{file, path, static_cast<uint64_t>(found.st_size)};
-  if (sst::HasMagic(input)) std::ignore = sst::Footer(input);
+  if (sst::HasMagic(input)) sst::CheckEnd(input);
   return IOStatus::OK();
 } catch (const Error& error) {
   return error.code() == Code::kDataCorruptionDetected ? IOStatus::Corruption(path, error.what())
@@ -185,7 +186,7 @@ class LocalFiles : public rocksdb::FileSystemWrapper {
     const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (fd < 0) return FromErrno(path);
     auto table = std::make_unique<ReadOnlyFile>(path, fd);
-    IOStatus status = CheckFooter(*table, path, fd);
+    IOStatus status = CheckEnd(*table, path, fd);
     if (status.ok()) *file = std::move(table);
     return status;
   }

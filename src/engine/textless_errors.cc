@@ -58,9 +58,9 @@ std::shared_ptr<rocksdb::FileSystem> WithoutLossMarks(
 
 rocksdb::Status WithoutText(const rocksdb::Status& error) {
   using rocksdb::Status;
-  const Status bare = error.IsNoSpace()      ? Status::NoSpace()
-                      : error.IsCorruption() ? Status::Corruption()
-                                             : Status::IOError();
+  Status bare = error.IsNoSpace()      ? Status::NoSpace()
+                : error.IsCorruption() ? Status::Corruption()
+                                       : Status::IOError();
   return {bare, error.severity()};
 }
 

@@ -51,8 +51,8 @@ bool StoppedMembers::AddLog(const fs::path& directory) try {
   const bool has_end = !scanned.lost_tail;
   raft::LogIndex index = scanned.contents.index;
   if (!index.config().founded()) return false;
-  logs_.push_back({std::make_unique<log::Log>(log::Disk::Real(), directory, std::move(scanned), 0),
-                   std::move(index)});
+  auto opened = std::make_unique<log::Log>(log::Disk::Real(), directory, std::move(scanned), 0);
+  logs_.emplace_back(std::move(opened), std::move(index));
   return has_end;
 } catch (const Error& error) {
   if (error.code() == Code::kUnsupportedFormat) throw;

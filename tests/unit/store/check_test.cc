@@ -24,10 +24,10 @@ std::vector<fs::path> FilesNamed(const fs::path& directory, std::string_view par
   return found;
 }
 
-void Flip(const fs::path& path, uint64_t offset) {
+void Flip(const fs::path& path, uint64_t offset, int bits = 1) {
   std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
   const int byte = file.seekg(offset).get();
-  file.seekp(offset).put(static_cast<char>(byte ^ 1));
+  file.seekp(offset).put(static_cast<char>(byte ^ bits));
 }
 
 class CheckTest : public StoreTest {
@@ -50,6 +50,19 @@ class CheckTest : public StoreTest {
     return dir_.path() / "copy";
   }
 };
+
+// The top bit of a block's last word tells RocksDB how to parse the rest.
+TEST_F(CheckTest, NoTopBitNearATablesEndAborts) {
+  constexpr uint64_t kFooterBytes = 53;
+  const fs::path table = FilesNamed(MakeCheckpoint(), ".sst").back();
+  db_.reset();
+  const uint64_t end = fs::file_size(table) - kFooterBytes;
+  for (uint64_t offset = end - 400; offset < end; ++offset) {
+    Flip(table, offset, 0x80);
+    EXPECT_EQ(CodeOf([&] { CheckFile(table); }), Code::kDataCorruptionDetected) << offset;
+    Flip(table, offset, 0x80);
+  }
+}
 
 TEST_F(CheckTest, FindsAFlippedBitInAnyBlock) {
   constexpr uint64_t kFooterBytes = 53;  // Much of it is padding.
