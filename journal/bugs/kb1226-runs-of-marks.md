@@ -27,5 +27,5 @@ without finding which of the two was at fault.
 
 **Test.** `tests/e2e/limits/test_old_costly_entries.py`, `CostlyKeysTest` and `StepLimitsTest`.
 
-**Cost.** Up to four abandoned keys go on at the lowest priority until they end or the member restarts. A delete during a migration or a build costs that index a new build.
+**Cost.** Up to four abandoned keys go on at the lowest priority until they end or the member restarts. A delete during a migration or a build starts that job again.
 A delete within a transaction still makes the key, under the request's time limit.

@@ -82,6 +82,7 @@ These were weighed by reading the code, and not built.
 |---|---|
 | Give such an index up and build it again | The new index has two long bounds too, so the test's six would take as much |
 | A short record at each end of an index, and one compaction | RocksDB ends a compaction's table by its size, which a partitioner can only lower. The next write there would cut it into tables of a few keys again. Release 0.6.0's `validate` would also report the records |
+| Shorten the bounds in RocksDB's manifest before it opens | It needs a writer of that private format. Tables of alike keys cannot be parted by short bounds, and 0.6.0's tables repeat a long key in their index and properties |
 | Drop the index | It is the user's, and may be unique |
 
-The first start cannot be bounded in any case, since RocksDB reads every bound from its manifest as it opens. A bound needs a format with long keys outside RocksDB.
+A bound needs a format with long keys outside RocksDB.

@@ -168,6 +168,7 @@ void Batch::DiffAll(const DocumentChange& change, bool may_leave_over) {
         const index::KeyGenerator* generator = bound.function->generator();
         return generator != nullptr ? generator->partial() : nullptr;
       });
+  const IndexOfCollection next_copy(collection.definition().id, kNextCopy);
   const bool moved = old_.document && new_.document && old_.key.bytes() != new_.key.bytes();
   for (const BoundTarget& bound : targets) {
     if (bound.target.kind == TargetKind::kDocuments) {
@@ -176,6 +177,7 @@ void Batch::DiffAll(const DocumentChange& change, bool may_leave_over) {
     if (!bound.live && bound.target.kind == TargetKind::kDocuments) {
       // All targets of a copy skip alike, and only in format 1, where an id is a key.
       if (Skips(bound.target, change.id_key)) break;
+      if (tally_ != nullptr && tally_->IsGivenUp(next_copy)) break;
       assign_key(old_, *collection.layout().next);
       assign_key(new_, *collection.layout().next);
     }
@@ -187,7 +189,7 @@ void Batch::DiffAll(const DocumentChange& change, bool may_leave_over) {
       left_over_.push_back({bound.target.prefix, std::string(old_.key.bytes())});
     } else {
       routed_bytes_ = 0;
-      if (!Diff(collection, bound, moved)) tally_->Omit(index);
+      if (!Diff(collection, bound, moved)) tally_->Omit(bound.live ? index : next_copy);
       if (counts && bound.live && routed_bytes_ != 0) tally_->Add(index, routed_bytes_);
     }
   }

@@ -7,6 +7,7 @@ from pathlib import Path
 import pymongo
 import pytest
 from harness import BINARY, wait_until
+from job_tools import Job
 from limits.test_costly_entries import MARKS, peak_mib, processor_seconds
 from old_directories import FLAGS
 from pymongo.errors import DuplicateKeyError, PyMongoError
@@ -94,3 +95,24 @@ def test_a_logged_insert_of_marks_is_keyed_by_a_job(make_set, release_0_6_0):
     assert shop.command("validate", "c")["keysPerIndex"]["name_1"] == 2000
     with pytest.raises(DuplicateKeyError):
         shop.c.insert_one({"name": "user 1"})
+
+
+def test_deleting_a_run_of_marks_during_a_migration_keeps_its_index(make_set, release_0_6_0):
+    members = start_old(make_set, release_0_6_0)
+    [member] = members.members
+    shop = members.client.shop
+    shop.c.create_index("name", collation=ENGLISH, unique=True)
+    shop.c.insert_one({"_id": 0, "name": MARKS[:6000], "firm": 1})
+    shop.c.insert_many({"_id": n, "name": f"user {n}", "firm": 1} for n in range(1, 2000))
+    shop = upgrade(members, lambda member: member.stop()).client.shop
+    reply = shop.command("migrate", "c", to=2, clusterBy="firm", docsPerSecond=20)
+    job = Job(members, reply["jobId"])
+    job.wait(member, lambda state: state.get("docsDone"), "the scan")
+    shop.c.delete_one({"_id": 0})
+    with pytest.raises(DuplicateKeyError):
+        shop.c.insert_one({"name": "user 1"})
+    job.limit(0)
+    job.await_end()
+    assert "too costly for the index" not in member.log()
+    validation = shop.command("validate", "c")
+    assert validation["valid"] and validation["keysPerIndex"]["name_1"] == 1999

@@ -128,6 +128,7 @@ TEST_P(StepLimitsTest, ACommitOfPiecesAsksForItsIndexEntriesToo) {
 
 TEST_P(StepLimitsTest, AnEntryWithGigabytesOfEntriesCostsOnlyThatIndex) {
   std::vector<bson::Document> documents;
+  documents.reserve(60);
   for (int i = 0; i < 60; ++i) documents.push_back(Tagged(i, 1000, 40'000));
   int told = 0;
   db_->applier().OnCatalogChange([&told](const auto&) { ++told; });
