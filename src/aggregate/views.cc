@@ -31,10 +31,11 @@ const collation::Collator* CollatorOf(View view) {
 class Expansion {
  public:
   Expansion(const catalog::Catalog& catalog, std::string_view ns,
-            const collation::Collator* collator)
-      : catalog_(catalog), ns_(ns), collator_(collator) {}
+            const collation::Collator* collator, std::set<std::string>* sources = nullptr)
+      : catalog_(catalog), ns_(ns), collator_(collator), sources_(sources) {}
 
   void AddSource(std::string_view ns) {
+    if (sources_ != nullptr) sources_->emplace(ns);
     const bson::Document* view = catalog_.views.Find(ns);
     if (view == nullptr) return;
     if (std::ranges::count(open_, view) != 0) {
@@ -88,6 +89,7 @@ class Expansion {
   const catalog::Catalog& catalog_;
   const std::string_view ns_;
   const collation::Collator* const collator_;
+  std::set<std::string>* const sources_;
   std::vector<const bson::Document*> open_;
   size_t stages_ = 0;
 };
@@ -119,6 +121,15 @@ void CheckExpansion(const catalog::Catalog& catalog, std::string_view ns, View s
   Expansion expansion(catalog, ns, collator);
   expansion.AddSource(ns);
   expansion.AddPipeline({}, stages.AsArray());
+}
+
+std::set<std::string> SourcesOf(const catalog::Catalog& catalog, std::string_view ns, View stages,
+                                const collation::Collator* collator) {
+  std::set<std::string> sources;
+  Expansion expansion(catalog, ns, collator, &sources);
+  expansion.AddSource(ns);
+  expansion.AddPipeline({}, stages.AsArray());
+  return sources;
 }
 
 }  // namespace underway::aggregate

@@ -1,6 +1,7 @@
 // Reading views: a view's stages go before those of whatever reads it.
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -25,5 +26,9 @@ void CheckExpansion(const catalog::Catalog& catalog, std::string_view ns, bson::
 
 // What a request that names no collation has on this collection or view.
 const collation::Collator* DefaultCollator(const catalog::Catalog& catalog, std::string_view ns);
+
+// The collections and views that a pipeline reads, at any depth. Throws as CheckExpansion does.
+std::set<std::string> SourcesOf(const catalog::Catalog& catalog, std::string_view ns,
+                                bson::View stages, const collation::Collator* collator);
 
 }  // namespace underway::aggregate

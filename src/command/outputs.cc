@@ -17,6 +17,7 @@
 #include "index/spec.h"
 #include "member/member.h"
 #include "store/store.h"
+#include "write/pipeline_reader.h"
 #include "write/statement_record.h"
 #include "write/transaction.h"
 
@@ -194,6 +195,7 @@ void StartJob(const Task& task, OutputWriter& writer, std::function<void(write::
       write::Verb::kUpdate, {.hint = task.hint, .bypasses_validator = writer.bypasses_validator()},
       task.let, options.variables);
   definition.merge = task.pipeline;
+  write::NoteSources(definition, store.Current()->catalog());
   write::CheckSize(definition);
   for (;;) {
     const std::shared_ptr<const store::Snapshot> snapshot = store.Current();

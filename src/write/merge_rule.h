@@ -1,6 +1,7 @@
 // What a $merge makes of one result, and of the document that this matches. It reads no state.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -16,6 +17,8 @@ namespace underway::write {
 struct MergeDefinition {
   std::string from;       // A namespace.
   bson::Document stages;  // Those before the $merge.
+  // Of a job: all that its stages read and that existed at its start. A view has the id 0.
+  std::map<std::string, catalog::CollectionId> sources;
   bool may_spill = true;
   std::set<std::string> on;
   bool names_on = false;

@@ -1,13 +1,23 @@
 #include "write/merge_run.h"
 
-#include "aggregate/pipeline.h"
 #include "base/coding.h"
 #include "bson/key.h"
+#include "replica/majority_room.h"
+#include "replica/space.h"
 #include "write/action.h"
 #include "write/services.h"
 
 namespace underway::write {
 namespace {
+
+// Above the line for inserts, as for large sorts.
+constexpr uint64_t kSavingMarginBytes = 96 << 20;
+// What a logged byte may take of the room before a member reports it: in the log, a flush and a
+// compaction, in the reserves for those, and for the seconds that the report lags.
+constexpr uint64_t kRoomPerByte = 16;
+// It merges this much each second however little room there is.
+constexpr uint64_t kLeastMergedBytes = 2 << 20;
+constexpr auto kLongestWaitToSave = std::chrono::seconds(5);
 
 // The key of the _id of the document that matches the result, if there is one.
 std::optional<std::string> FindMatch(Draft& draft, const Rule* unique, bson::View result) {
@@ -22,52 +32,68 @@ std::optional<std::string> FindMatch(Draft& draft, const Rule* unique, bson::Vie
 
 }  // namespace
 
-void MergeRun::Prepare(const StatementProgress& progress, Operation& operation) {
-  if (!rule_ || rule_->ns() != progress.ns) {
-    rule_.emplace(
-        definition_.merge, progress.ns,
-        expr::Variables::FromLet(definition_.let, definition_.now_millis, definition_.collator));
-  }
-  if (progress.merge->is_saved) return;
-  if (!saving_) {
-    aggregate::Options options{rule_->variables(), definition_.hint["hint"]};
-    if (definition_.merge.may_spill)
-      options.sort_options.spill_directory = services_.options.spill_directory;
-    saving_ = Saving{aggregate::Open(services_.store.Current(), definition_.merge.from,
-                                     definition_.merge.stages, options)};
-  }
-  while (saving_->results && saving_->chunk.size() < Pacer::kShortEntry) {
-    if (const std::optional<bson::View> result = saving_->results->Next(operation)) {
-      saving_->chunk += result->bytes();
-      ++saving_->count;
-    } else {
-      saving_->results.reset();
+void MergeRun::Prepare(const StatementProgress& progress) {
+  if (progress.merge->is_saved) {
+    if (!rule_ || rule_->ns() != progress.ns)
+      rule_.emplace(definition_.merge, progress.ns, definition_.Variables());
+  } else {
+    if (!saving_) {
+      saving_.emplace(services_, definition_);
+      fails_at_ = kNoDeadline;
     }
+    if (!saving_->chunk) saving_->chunk = saving_->reader.Take();
+    if (!saving_->chunk) throw Wait{0, "waiting for results of its pipeline"};
   }
+  AwaitRoom();
+}
+
+// It slows down as the disks fill, and stops saving before other clients' writes must. Merging
+// keeps no margin, since the chunks that it has deleted may not be freed above the line.
+void MergeRun::AwaitRoom() {
+  const Clock::time_point now = Clock::now();
+  if (now >= recent_until_) {
+    recent_bytes_ = 0;
+    recent_until_ = now + std::chrono::seconds(1);
+  }
+  const uint64_t margin =
+      saving_ ? std::min(kSavingMarginBytes, kRoomPerByte * saving_->saved_bytes) : 0;
+  const uint64_t room = services_.replica.majority_room().reported().writes;
+  if (room >= margin + kRoomPerByte * recent_bytes_ ||
+      (!saving_ && recent_bytes_ < kLeastMergedBytes)) {
+    fails_at_ = kNoDeadline;
+    return;
+  }
+  fails_at_ = std::min(fails_at_, now + kLongestWaitToSave);
+  if (saving_ && now > fails_at_) throw replica::NearlyFull("the $merge cannot save its results");
+  throw Wait{0, "waiting for disk space"};
 }
 
 void MergeRun::Stage(Draft& draft, StatementProgress& next, size_t count, size_t weight) {
   next.merge->is_saved ? Merge(draft, next, count, weight) : Save(draft, next);
 }
 
-void MergeRun::NoteLogged() {
+void MergeRun::NoteLogged(size_t bytes) {
+  recent_bytes_ += bytes;
   if (!saving_) return;
-  if (!saving_->results) return saving_.reset();
-  *saving_ = {.results = std::move(saving_->results), .is_first = false};
+  if (!saving_->chunk || saving_->chunk->is_last) return saving_.reset();
+  saving_->chunk.reset();
+  saving_->saved_bytes += bytes;
+  saving_->is_first = false;
 }
 
 void MergeRun::Save(Draft& draft, StatementProgress& next) const {
+  const PipelineReader::Chunk& chunk = *saving_->chunk;
   std::optional<Error> refusal = services_.RefusalOf(Verb::kInsert);
-  if (!refusal) refusal = services_.Admit({.bytes = 2 * saving_->chunk.size(), .grows = true});
+  if (!refusal) refusal = services_.Admit({.bytes = 2 * chunk.results.size(), .grows = true});
   if (refusal) throw Error(*refusal);
   MergeProgress& merge = *next.merge;
   if (saving_->is_first) {  // An earlier run of the pipeline read another snapshot.
     ForgetChunks(draft, next, merge.end_chunk);
     next.total = 0;
   }
-  if (saving_->count != 0) StageChunk(draft, next, saving_->chunk);
-  next.total += saving_->count;
-  merge.is_saved = !saving_->results;
+  if (chunk.count != 0) StageChunk(draft, next, chunk.results);
+  next.total += chunk.count;
+  merge.is_saved = chunk.is_last;
 }
 
 void MergeRun::Merge(Draft& draft, StatementProgress& next, size_t count, size_t weight) {

@@ -9,9 +9,9 @@
 #include <optional>
 #include <string>
 
-#include "query/stream.h"
 #include "write/draft.h"
 #include "write/merge_rule.h"
+#include "write/pipeline_reader.h"
 #include "write/statement_record.h"
 
 namespace underway::write {
@@ -24,24 +24,28 @@ class MergeRun {
   MergeRun(Services& services, const StatementDefinition& definition)
       : services_(services), definition_(definition) {}
 
-  // Does the next entry's long work, which must come before its draft is opened.
-  void Prepare(const StatementProgress& progress, Operation& operation);
+  // Throws Wait unless the next entry has its results, and room on the disks.
+  void Prepare(const StatementProgress& progress);
   // Saves a chunk, or merges results up to a count and a weight. If it throws, `next` still agrees
   // with `draft`.
   void Stage(Draft& draft, StatementProgress& next, size_t count, size_t weight);
   // The draft of the last Stage was accepted.
-  void NoteLogged();
+  void NoteLogged(size_t bytes);
   // Frees its snapshot. A pipeline that has not ended must then run afresh.
   void Drop() { saving_.reset(); }
 
  private:
   struct Saving {
-    std::unique_ptr<query::Stream> results;  // Null after the last.
-    std::string chunk;                       // The next one.
-    int64_t count = 0;                       // Of its results.
+    Saving(Services& services, const StatementDefinition& definition)
+        : reader(services, definition) {}
+
+    PipelineReader reader;
+    std::optional<PipelineReader::Chunk> chunk;  // The next one.
+    uint64_t saved_bytes = 0;
     bool is_first = true;
   };
 
+  void AwaitRoom();
   void Save(Draft& draft, StatementProgress& next) const;
   void Merge(Draft& draft, StatementProgress& next, size_t count, size_t weight);
   StatementResult MergeOne(Draft& draft, const Rule* unique, bson::View result) const;
@@ -52,6 +56,9 @@ class MergeRun {
   std::optional<Saving> saving_;
   std::optional<uint32_t> held_;  // The number of `chunk_`.
   std::string chunk_;
+  uint64_t recent_bytes_ = 0;  // Logged in the second that ends at `recent_until_`.
+  Deadline recent_until_;
+  Deadline fails_at_ = kNoDeadline;  // If it finds no room to save its results until then.
 };
 
 }  // namespace underway::write

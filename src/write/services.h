@@ -67,6 +67,7 @@ struct Services {
   // For long work that the size of its request bounds, which must not wait for searches in `pool`.
   Pool batches{"write", static_cast<int>(pool.most_threads())};
   Pool large_pool{"write-large", 1};  // For changes in pieces.
+  Pool pipelines{"write-merge", 8};   // See PipelineReader.
   Pool disk{"write-disk", 16};        // For short work that must wait for the disk.
   Pool quick{"write", 2};             // For short work, which must not queue behind scans.
   runtime::Timer timer{store.scheduler()};

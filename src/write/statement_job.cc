@@ -83,7 +83,6 @@ StatementJob::StatementJob(Services& services, Term term, StatementDefinition de
   if (!progress_.merge) return;
   merge_.emplace(services_, definition_);
   turn_->set_paused(progress_.paused);
-  operation_.MarkRefusable();
 }
 
 void StatementJob::Start(Ended ended) {
@@ -258,10 +257,11 @@ void StatementJob::Step() {
     next.finished_ms = SetMillis();
     next.error = std::move(error);
   }
+  const size_t logged_bytes = draft.LoggedBytes();
   if (next.id == 0 && next.finished_ms) {
     progress_ = std::move(next);
   } else if (Log(draft, std::move(next))) {
-    if (merge_) merge_->NoteLogged();
+    if (merge_) merge_->NoteLogged(logged_bytes);
     if (visited == 0) return;
     if (walk_) walk_->Advance(visited);
     if (const int64_t rate = progress_.docs_per_second; rate > 0) {
@@ -313,7 +313,7 @@ void StatementJob::LogResume() {
 
 void StatementJob::Prepare() {
   if (merge_) {
-    if (progress_.id != 0) merge_->Prepare(progress_, operation_);
+    if (progress_.id != 0) merge_->Prepare(progress_);
     return;
   }
   if (!plan_) Plan();
@@ -325,8 +325,7 @@ void StatementJob::Prepare() {
 void StatementJob::Plan() {
   static const bson::Document by_id = bson::Builder().Add("hint", "_id_").Finish();
   const Clock::time_point began = Clock::now();
-  const auto variables =
-      expr::Variables::FromLet(definition_.let, definition_.now_millis, definition_.collator);
+  const expr::Variables variables = definition_.Variables();
   action_.emplace(definition_.verb, statement_, variables);
   unvisited_spec_ = Within(progress_.range);
   unvisited_ = filter::Filter::ParseGuarded(unvisited_spec_, statement_.filter, variables);

@@ -26,6 +26,7 @@ void Fields(StatementDefinition& d, auto&& field) {
   // Flat, so that a pipeline lies no deeper here than in its command.
   field("from", d.merge.from);
   field("stages", d.merge.stages);
+  field("sources", d.merge.sources);
   field("maySpill", d.merge.may_spill);
   field("on", d.merge.on);
   field("namesOn", d.merge.names_on);

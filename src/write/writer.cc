@@ -89,6 +89,7 @@ void Writer::Stop() {
   expiry_ = {};
   document_expiry_ = {};
   services_->timer.Stop();
+  services_->pipelines.Stop();
   services_->batches.Stop();
   services_->large_pool.Stop();
   services_->disk.Stop();

@@ -2,8 +2,9 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pymongo
 import pytest
-from harness import BINARY, underway, wait_until
+from harness import BINARY, TIMEOUT, underway, wait_until
 from merge_tools import ROWS, SLOW, await_end, control, load, merges, midway
 from pymongo.errors import PyMongoError
 from refusals import refused
@@ -97,8 +98,44 @@ def test_a_restored_set_holds_it_and_says_so_to_a_later_run(make_set, tmp_path):
     assert counts(db.t) == {1: ROWS}
 
 
-def test_a_pipeline_that_fails_changes_nothing(db):
+def test_pipelines_that_give_nothing_yet_hold_up_no_write_and_no_pause(make_set):
+    members = make_set(1, ["--threads", "2"])
+    db = members.client.shop
+    db.c.insert_many({"_id": n, "n": 1} for n in range(20_000))
+    with ThreadPoolExecutor(2) as pool:
+        for into in ("t", "u"):
+            stages = [{"$group": {"_id": None, "n": {"$sum": SLOW}}}, {"$merge": into}]
+            pool.submit(db.c.aggregate, stages, **AS_JOB)
+        jobs = wait_until(lambda: len(merges(db)) == 2 and merges(db), "both jobs")
+        try:
+            with pymongo.timeout(TIMEOUT):
+                assert db.c.update_many({"n": 2}, {"$set": {"n": 3}}).matched_count == 0
+                control(db, jobs[0], "pause")
+            assert merges(db)[0]["paused"]
+        finally:
+            for job in jobs:
+                control(db, job, "abort")
+
+
+@pytest.mark.parametrize("renamed", ["c", "other"])
+def test_a_pipeline_that_runs_again_fails_if_a_source_has_lost_its_name(db, renamed):
     load(db)
+    db.other.insert_one({"n": 1})
+    stages = [{"$unionWith": "other"}, {"$match": {"$expr": SLOW}}, {"$merge": "t"}]
+    with ThreadPoolExecutor(1) as pool:
+        call = pool.submit(db.c.aggregate, stages, **AS_JOB)
+        [job] = wait_until(lambda: merges(db), "the job")
+        control(db, job, "pause")
+        db[renamed].rename("moved")
+        db.c.delete_many({})
+        control(db, job, "resume")
+        with refused(175, f"{renamed} was dropped or renamed"):
+            call.result()
+    assert await_end(db)["phase"] == "aborted"
+
+
+def test_a_pipeline_that_fails_changes_nothing(db):
+    db.c.insert_many({"_id": n, "pad": "x" * 2000} for n in range(ROWS))
     with refused(40324):
         db.c.aggregate([{"$unknown": 1}, {"$merge": "t"}], **AS_JOB)
     assert (db.list_collection_names(), merges(db, all=True)) == (["c"], [])
