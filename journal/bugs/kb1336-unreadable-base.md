@@ -7,6 +7,6 @@
 **Cause.** Only a wrong checksum counted as damage.
 
 **Fix.** A failed read of a base's file or manifest is reported as damage is, so a restore uses an older base and the archiver fetches the file again. A failed write of
-the restored copy is not. Nothing is pruned for either.
+the restored copy is not.
 
 **Test.** `test_a_restore_takes_an_older_base_for_an_unreadable_one`.

@@ -34,7 +34,7 @@ bool NeedsOperator(const Error& error) {
          error.code() == Code::kUnsupportedFormat;
 }
 
-void WarnOfDamage(const Error& error) { LogWarning("{}", error.what()); }
+bool IsUnreadable(const Error& error) { return error.code() == Code::kFileStreamFailed; }
 
 class Archiver {
  public:
@@ -216,10 +216,14 @@ class Archiver {
   // --- The bases' thread ---
 
   void KeepBases() {
-    const Contents contents = folder_.Scan(WarnOfDamage);
+    bool sees_all = true;  // Otherwise the base that is left out may be the one to keep.
+    const Contents contents = folder_.Scan([&](const Error& error) {
+      LogWarning("{}", error.what());
+      sees_all &= !IsUnreadable(error);
+    });
     // Pruning comes first, since the new base may need its room.
     const Contents::Expired expired = contents.ExpiredAfter(options_.keep.count());
-    if (folder_.Remove(expired)) folder_.RemoveUnusedFiles();
+    if (sees_all && folder_.Remove(expired)) folder_.RemoveUnusedFiles();
     if (needs_base_ || IsBaseDue(contents)) {
       try {
         TakeBase();
@@ -361,7 +365,11 @@ void Run(const Options& options, const std::function<bool()>& stopped) {
   Folder folder(options.directory);
   const member::DirectoryLock lock(options.directory);
   folder.Prepare();
-  Archiver archiver(options, folder, folder.Scan(WarnOfDamage));
+  const Contents contents = folder.Scan([](const Error& error) {
+    if (IsUnreadable(error)) throw Error(error);  // It may be the one that names the set.
+    LogWarning("{}", error.what());
+  });
+  Archiver archiver(options, folder, contents);
   archiver.Run(stopped);
 }
 

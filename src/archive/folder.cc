@@ -84,9 +84,6 @@ Error Damaged(const fs::path& path) {
           fmt::format("{} is {}", path.string(), fs::exists(path) ? "damaged" : "missing")};
 }
 
-// It is passed over as a damaged file is, and no more: nothing is removed for either.
-Error Unreadable(const Error& error) { return {Code::kDataCorruptionDetected, error.what()}; }
-
 void RequireSize(const fs::path& path, uint64_t bytes) {
   if (!fs::exists(path) || fs::file_size(path) != bytes) throw Damaged(path);
 }
@@ -127,7 +124,7 @@ std::vector<Base> Folder::ScanBases(const OnDamage& on_damage) const {
       manifest = member::ReadSmallFile(path, pruned ? 0 : size);
     } catch (const Error& error) {
       if (error.code() != Code::kFileStreamFailed) throw;
-      on_damage(Unreadable(error));
+      on_damage(error);
       continue;
     }
     if (Checksum(manifest) != numbers->back()) {
@@ -186,8 +183,8 @@ void Folder::ReadFile(const SavedFile& file, const OnBlock& on_block) const {
     };
     if (!Matches(PathOf(file), file, pass_on)) throw Damaged(PathOf(file));
   } catch (const Error& error) {
-    if (reading && error.code() == Code::kFileStreamFailed) throw Unreadable(error);
-    throw;
+    if (!reading || error.code() != Code::kFileStreamFailed) throw;
+    throw Error(Code::kDataCorruptionDetected, error.what());
   }
 }
 

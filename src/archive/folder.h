@@ -19,7 +19,8 @@ class Folder {
   // Throws if `root` holds something other than an archive. It may be missing.
   explicit Folder(std::filesystem::path root);
 
-  // Reads the manifests and the names of slices. What it cannot use is left out.
+  // Reads the manifests and the names of slices. What it cannot use is left out. A manifest that
+  // may be whole, and could not be read, is reported with Code::kFileStreamFailed.
   Contents Scan(const OnDamage& on_damage) const;
   // These throw for a file that is missing, damaged or unreadable.
   void CheckSlice(const Slice& slice) const { ReadChecked(slice); }

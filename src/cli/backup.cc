@@ -135,6 +135,7 @@ struct Backup : SetOptions {
       from = members[i];
       const bool last = i + 1 == members.size();
       try {
+        if (!chosen) AwaitPosition(client, pin);
         origin = OriginOf(client);  // First: a force may follow, and lose what is in the backup.
         const bson::Document opened = DespiteOverload(
             [&] { return key.Run(client, from, Command("openCheckpoint", 1).Finish()); });
@@ -294,6 +295,15 @@ struct Backup : SetOptions {
   bson::Document Ask(Client& client, bson::Builder command) const {
     const bson::Document request = command.Finish();
     return DespiteOverload([&] { return client.RunOn(from, "admin", request); });
+  }
+
+  // A follower that was slow to catch up gets a few seconds more.
+  void AwaitPosition(Client& client, int64_t position) const {
+    const Deadline until = Clock::now() + std::chrono::seconds(5);
+    while (ToInteger(Field(Ask(client, Command("replSetGetStatus", 1)), "applied")) < position &&
+           Clock::now() < until) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    }
   }
 
   // Empty if the member does not say.

@@ -79,9 +79,12 @@ class ReserveFiles : public rocksdb::FileSystemWrapper {
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file,
                            rocksdb::IODebugContext* debug) override {
-    const bool vital = path.ends_with(".sst")
-                           ? !CompactionRoom::IsCompacting()
-                           : path.substr(path.rfind('/') + 1).starts_with("MANIFEST-");
+    // RocksDB makes a checkpoint, with a manifest of its own, in such a folder. That may fail.
+    const size_t name = path.rfind('/') + 1;
+    const bool of_checkpoint = path.substr(0, name).ends_with(".tmp/");
+    const bool vital =
+        !of_checkpoint && (path.ends_with(".sst") ? !CompactionRoom::IsCompacting()
+                                                  : path.substr(name).starts_with("MANIFEST-"));
     Tries tries(ledger_, vital);
     IOStatus status;
     do {

@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from archive_tools import Archive, instant
 from harness import underway, wait_until
 from own_disk import own_disk
@@ -22,6 +23,7 @@ def set_with_faulty_disks(make_set):
     return members, disks
 
 
+@pytest.mark.timed
 def test_a_backup_leaves_a_member_whose_disk_hangs(make_set, tmp_path):
     members, disks = set_with_faulty_disks(make_set)
     wait_until(lambda: not any(any(m.dir.glob("outgoing/*")) for m in disks), "no other copy")
@@ -35,7 +37,7 @@ def test_a_backup_leaves_a_member_whose_disk_hangs(make_set, tmp_path):
                 disks.pop(member).heal()
             disks[source].fail("hang", "")
             wait_until(lambda: source.role() is None, "the member to notice its disk")
-            wait_until(backup.done, "the backup to end")
+            wait_until(backup.done, "the backup to end", timeout=10)
         finally:
             for disk in disks.values():
                 disk.heal()
@@ -51,6 +53,33 @@ def test_a_backup_finds_the_member_that_has_space(make_set, tmp_path):
         underway("backup", tmp_path / f"saved{member.index}", "--uri", members.uri)
 
 
+def with_unreadable_files(tmp_path):
+    """The environment of a tool that cannot read files with the sticky bit."""
+    library = tmp_path / "unreadable.so"
+    source = Path(__file__).parents[1] / "support" / "unreadable_files.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    unordered = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+    return {"LD_PRELOAD": str(library), "ASAN_OPTIONS": unordered}
+
+
+def test_an_archiver_prunes_nothing_while_a_manifest_is_unreadable(make_set, tmp_path, monkeypatch):
+    members = make_set(1)
+    flags = ["--base-hours", str(1 / 3600), "--keep-hours", str(6 / 3600)]
+    archive = Archive(tmp_path / "archive", members.uri, *flags)
+    with monkeypatch.context() as patch:
+        for name, value in with_unreadable_files(tmp_path).items():
+            patch.setenv(name, value)
+        archive.start()
+    try:
+        oldest, *_ = wait_until(lambda: archive.files("bases"), "the first base")
+        oldest.chmod(0o1600)
+        wait_until(lambda: "cannot read" in archive.log(), "the failed read")
+        wait_until(lambda: archive.log().count("saved a base") > 9, "its time to have passed")
+        assert oldest.exists()
+    finally:
+        archive.kill()
+
+
 def test_a_restore_takes_an_older_base_for_an_unreadable_one(make_set, tmp_path):
     members = make_set(1)
     with Archive(tmp_path / "archive", members.uri) as archive:
@@ -63,14 +92,17 @@ def test_a_restore_takes_an_older_base_for_an_unreadable_one(make_set, tmp_path)
         at = archive.reach()
     for table in set(archive.files("files")) - first:
         table.chmod(0o1600)
-    library = tmp_path / "unreadable.so"
-    source = Path(__file__).parents[1] / "support" / "unreadable_files.c"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
     restored = make_set(1, start=False, name="restored")
     [member] = restored.members
-    unordered = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
-    env = {"LD_PRELOAD": str(library), "ASAN_OPTIONS": unordered}
-    underway("restore", archive.path, "--dir", member.dir, "--at", at, env=env)
+    underway(
+        "restore",
+        archive.path,
+        "--dir",
+        member.dir,
+        "--at",
+        at,
+        env=with_unreadable_files(tmp_path),
+    )
     assert restored.start().client.shop.scans.count_documents({}) == 1
 
 

@@ -153,6 +153,7 @@ def test_a_member_that_starts_alone_with_a_fast_clock_keeps_its_history(make_set
     assert oldest() == kept
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("restarts", [False, True])
 def test_cluster_times_move_on_beside_a_slow_clock_and_a_dead_member(make_set, restarts):
     members = make_set(3, start=False)
@@ -166,8 +167,8 @@ def test_cluster_times_move_on_beside_a_slow_clock_and_a_dead_member(make_set, r
         right.start()
         slow.start()
     write(members.client)
-    soon = time.time() + 4
-    wait_until(lambda: write(members.client).time > soon, "a later second", interval=0.5)
+    soon = time.time() + 2
+    wait_until(lambda: write(members.client).time > soon, "a later second", 6, interval=0.5)
     assert write(members.client).time <= time.time()
 
 

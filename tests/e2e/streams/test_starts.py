@@ -5,7 +5,7 @@ import time
 from bson import Timestamp
 from harness import BINARY, wait_until
 from refusals import refused
-from replica_tools import SHORT_RETENTION, outrun_retention
+from replica_tools import SHORT_RETENTION, outrun_retention, segments, write_padding
 from stream_tools import take, take_through
 
 
@@ -68,3 +68,18 @@ def test_a_lookup_by_another_stream_hides_no_event(db):
         db.c.insert_one({"_id": 2, "status": "paid"})
         with watch("paid", resume_after=token) as stream:
             assert len(take_through(stream, 2)) == 2
+
+
+def test_a_member_of_0_6_0_still_gives_its_history(make_set, release_0_6_0):
+    members = make_set(2, start=False)
+    reader, holder = members.members
+    reader.flags = [*reader.flags, *SHORT_RETENTION]
+    holder.binary = release_0_6_0
+    shop = members.start().client.shop
+    wait_until(lambda: shop.orders.watch().close() is None, "set version 7")
+    since = insert(shop, 0)
+    first = segments(reader)[-1]
+    wait_until(lambda: write_padding(members) or not first.exists(), "the reader's trim")
+    orders = reader.client.shop.orders
+    with wait_until(lambda: orders.watch(start_at_operation_time=since)) as stream:
+        assert stream.next()["documentKey"] == {"_id": 0}
