@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/logging.h"
 #include "bson/key.h"
 #include "member/store_machine.h"
 #include "replica/apply_thread.h"
@@ -13,11 +14,15 @@
 namespace underway::member {
 namespace {
 
+namespace fs = std::filesystem;
 using store::DamagedStore;
 using store::KeyRange;
 using store::Step;
 
 constexpr size_t kStepBytes = 4 << 20;
+
+// The log goes on with a large change whose earlier pieces did not read.
+struct PiecesLost {};
 
 std::vector<KeyRange> Overlaps(const std::vector<KeyRange>& some,
                                const std::vector<KeyRange>& others) {
@@ -83,7 +88,13 @@ class Salvager {
       if (entries.empty() || entries.front().position != at + 1) {
         Fail(Code::kOperationFailed, "no log has entry {}", at + 1);
       }
-      replica::ApplyEntries(entries, history, replay.machine);
+      try {
+        replica::ApplyEntries(entries, history, replay.machine);
+      } catch (const Error& error) {
+        const bool is_misfit = error.code() == Code::kInternalError;
+        if (is_misfit && MayLackPieces()) throw PiecesLost();
+        throw;
+      }
     }
     store_.Settle();
   }
@@ -123,6 +134,11 @@ class Salvager {
   }
 
  private:
+  bool MayLackPieces() const {
+    return session_holes_ &&
+           !Overlaps(*session_holes_, {KeyRange::Within(store::records::kPieceBase)}).empty();
+  }
+
   store::Totals Absent(catalog::CollectionId id) const {
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     const store::CollectionView& collection = *snapshot->FindCollection(id);
@@ -185,30 +201,43 @@ class Salvager {
   std::optional<std::vector<KeyRange>> session_holes_;
 };
 
-}  // namespace
-
-Salvaged Salvage(SalvageInput input, const std::filesystem::path& checkpoint,
-                 const std::filesystem::path& scratch) {
-  if (input.stores.empty())
-    Fail(Code::kDataCorruptionDetected, "every store is too damaged to open");
-  std::ranges::sort(input.stores, {}, [](const auto& each) { return each->records().position; });
+Salvaged SalvageFrom(std::span<const std::unique_ptr<DamagedStore>> sources,
+                     const SalvageInput& input, const fs::path& checkpoint,
+                     const fs::path& scratch) {
   store::Store store({.directory = scratch});
   Salvager salvager(store, input);
-  salvager.BeginAs(input.stores.front()->records());
-  for (const std::unique_ptr<DamagedStore>& source : input.stores) {
+  salvager.BeginAs(sources.front()->records());
+  int set_version = input.set_version;
+  for (const std::unique_ptr<DamagedStore>& source : sources) {
     salvager.ReplayTo(source->records().position);
     salvager.TakeFrom(*source);
-    input.set_version = std::max(input.set_version, source->LeastSetVersion());
+    set_version = std::max(set_version, source->LeastSetVersion());
   }
   salvager.ReplayTo(input.end);
 
   Salvaged salvaged{.losses = salvager.WriteOffLosses()};
   Machine last(store);
-  last.machine.FollowSetVersion([&] { return input.set_version; });
+  last.machine.FollowSetVersion([&] { return set_version; });
   salvaged.has_unique_indexes = last.machine.Has(replica::Completeness::kUniqueIndexes);
   salvaged.position = last.machine.Checkpoint(checkpoint);
   salvaged.cluster_time = store.Current()->ReadStamp().ClusterTime(salvaged.position);
   return salvaged;
+}
+
+}  // namespace
+
+Salvaged Salvage(SalvageInput input, const fs::path& checkpoint, const fs::path& scratch) {
+  std::ranges::sort(input.stores, {}, [](const auto& each) { return each->records().position; });
+  for (auto first = input.stores.begin(); first != input.stores.end(); ++first) {
+    try {
+      return SalvageFrom({first, input.stores.end()}, input, checkpoint, scratch);
+    } catch (const PiecesLost&) {
+      LogWarning("{} is left out: it has lost a part of a large change that was under way",
+                 (*first)->directory().string());
+      fs::remove_all(scratch);
+    }
+  }
+  Fail(Code::kDataCorruptionDetected, "none of the stores can be used");
 }
 
 }  // namespace underway::member

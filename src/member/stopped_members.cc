@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/logging.h"
-#include "raft/quorum.h"
+#include "base/set_version.h"
 #include "replica/directory.h"
 
 namespace underway::member {
@@ -13,6 +13,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kReadBytes = 4 << 20;
+
+[[noreturn]] void FailTwoSets() {
+  Fail(Code::kInvalidOptions, "the directories are not all of one set");
+}
 
 // A member may have set its store aside before it found that the others were damaged too.
 std::vector<fs::path> StoresIn(const replica::Directory& directory) {
@@ -35,11 +39,12 @@ StoppedMembers::StoppedMembers(const std::vector<fs::path>& directories) {
     const bool has_log = AddLog(directory.log), has_kept_log = AddLog(directory.kept);
     if ((has_log || has_kept_log) && !fs::exists(directory.behind)) with_log.insert(lock.Owner());
   }
-  if (logs_.empty()) Fail(Code::kInvalidOptions, "none of the directories has a member's log");
+  if (logs_.empty()) return;
   KeepLogsThatAgree();
   const std::vector<MemberId> voters = logs_.front().index.config().Voters();
   const size_t heard = std::ranges::count_if(voters, [&](auto& id) { return with_log.count(id); });
-  if (heard + raft::MajorityOf(voters.size()) <= voters.size()) {
+  // A log may be old or have lost its end with no sign of that, so a majority proves nothing.
+  if (heard < voters.size()) {
     doubt_ = fmt::format("the directories have the whole logs of only {} of the {} voters", heard,
                          voters.size());
   }
@@ -70,9 +75,7 @@ void StoppedMembers::KeepLogsThatAgree() {
   Position begin = others.front().index.base().position;
   for (FoundLog& other : others) {
     const raft::LogIndex& index = other.index;
-    if (index.config().set_id != set_id) {
-      Fail(Code::kInvalidOptions, "the directories are not all of one set");
-    }
+    if (index.config().set_id != set_id) FailTwoSets();
     const auto agrees = [&](Position position) {
       return index.TermAt(position) && IsLogged(position, index.HistoryAt(position));
     };
@@ -108,30 +111,55 @@ std::vector<raft::Entry> StoppedMembers::ReadAfter(Position position) const {
 }
 
 SalvageInput StoppedMembers::OpenStores() {
-  const raft::LogIndex& newest = logs_.front().index;
   SalvageInput input{
-      .read_after = [this](Position position, const History&) { return ReadAfter(position); },
-      .end = newest.last().position,
-      .set_version = newest.config().set_version};
+      .read_after = [this](Position position, const History&) { return ReadAfter(position); }};
   for (const DirectoryLock& lock : locks_) {
     for (const fs::path& path : StoresIn(replica::Directory(lock.directory()))) {
       try {
-        auto store = std::make_unique<store::DamagedStore>(path);
-        const store::DamagedStore::Records& records = store->records();
-        if (records.position > input.end && records.history.set_id == newest.config().set_id) {
-          doubt_ = fmt::format("{} is ahead of every log", path.string());
-        }
-        if (!IsLogged(records.position, records.history)) {
-          Fail(Code::kOperationFailed, "no log fits it at position {}", records.position);
-        }
-        input.stores.push_back(std::move(store));
+        input.stores.push_back(std::make_unique<store::DamagedStore>(path));
       } catch (const Error& error) {
         if (error.code() == Code::kUnsupportedFormat) throw;
         LogWarning("{} is left out: {}", path.string(), error.what());
       }
     }
   }
+  // A store that is ahead of every log has no way to meet those at other positions.
+  const store::DamagedStore* ahead = FindStoreAhead(input);
+  const auto end = ahead != nullptr ? std::optional(ahead->records()) : std::nullopt;
+  if (end) {
+    doubt_ = fmt::format("{} is ahead of every log", ahead->directory().string());
+    input.end = end->position;
+    input.set_version = kNewestSetVersion;
+  } else if (!logs_.empty()) {
+    input.end = logs_.front().index.last().position;
+    input.set_version = logs_.front().index.config().set_version;
+  }
+  std::erase_if(input.stores, [&](const auto& store) {
+    const Position position = store->records().position;
+    const History& history = store->records().history;
+    if (end ? position == end->position && history == end->history : IsLogged(position, history)) {
+      return false;
+    }
+    LogWarning("{} is left out: no log fits it at position {}", store->directory().string(),
+               position);
+    return true;
+  });
   return input;
+}
+
+// The furthest, if it is past the end of the newest log.
+const store::DamagedStore* StoppedMembers::FindStoreAhead(const SalvageInput& input) const {
+  const store::DamagedStore* ahead = nullptr;
+  Position furthest = logs_.empty() ? 0 : logs_.front().index.last().position;
+  for (const std::unique_ptr<store::DamagedStore>& store : input.stores) {
+    const uint64_t set_id = store->records().history.set_id;
+    if (!logs_.empty() && set_id != logs_.front().index.config().set_id) continue;
+    if (ahead != nullptr && set_id != 0 && set_id != ahead->records().history.set_id) FailTwoSets();
+    if (store->records().position <= furthest) continue;
+    ahead = store.get();
+    furthest = ahead->records().position;
+  }
+  return ahead;
 }
 
 }  // namespace underway::member

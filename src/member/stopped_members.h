@@ -2,7 +2,7 @@
 // It locks the directories, and changes no data in them.
 //
 // Invariant: the newest log decides what the set wrote, as in an election. Another log or a store
-// counts only where it agrees with that one.
+// counts only where it agrees with that one. But a store that is past its end takes its place.
 #pragma once
 
 #include <filesystem>
@@ -33,6 +33,7 @@ class StoppedMembers {
   // Returns whether there is a log that has its end.
   bool AddLog(const std::filesystem::path& directory);
   void KeepLogsThatAgree();
+  const store::DamagedStore* FindStoreAhead(const SalvageInput& input) const;
   bool IsLogged(Position position, const History& history) const;
   std::vector<raft::Entry> ReadAfter(Position position) const;
 

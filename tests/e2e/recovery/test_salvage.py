@@ -7,7 +7,7 @@ import shutil
 import pytest
 from harness import underway, wait_until
 from recovery.test_damage import SCANS, add_cold_scans, cold_table
-from replica_tools import SHORT_RETENTION, await_log, outrun_retention, overwrite
+from replica_tools import SHORT_RETENTION, await_log, outrun_retention, overwrite, segments
 
 
 def rot(member, *fractions):
@@ -188,6 +188,28 @@ def test_a_loss_takes_consent_and_brings_no_old_version_back(members, make_set, 
     assert contents(restore(make_set, tmp_path / "saved")) == expected
 
 
+@pytest.mark.parametrize("harm", ["damaged", "gone"])
+def test_stores_that_are_ahead_of_every_log_are_used_with_consent(make_set, tmp_path, harm):
+    members = make_set(1)
+    (member,) = members.members
+    members.client.shop.notes.insert_one({"_id": "the first note"})
+    add_cold_scans(members)
+    expected = contents(members.client)
+    member.stop()
+    if harm == "gone":
+        shutil.rmtree(member.dir / "log")
+    else:
+        segment = segments(member)[-1]
+        overwrite(segment, segment.read_bytes().index(b"the first note"), 1)
+    twin = member.copy_dir()
+    table = cold_table(member)
+    overwrite(twin / table.relative_to(member.dir), table.stat().st_size // 4)
+    rot(member, 3 / 4)
+    assert "ahead of every log" in salvage([member], tmp_path / "saved", check=False).stderr
+    underway("backup", tmp_path / "saved", "--accept-data-loss", "--salvage", member.dir, twin)
+    assert contents(restore(make_set, tmp_path / "saved")) == expected
+
+
 def test_it_refuses_running_members_too_few_and_two_sets(members, make_set, tmp_path):
     def refusal(chosen):
         refused = salvage(chosen, tmp_path / "saved", check=False)
@@ -198,5 +220,5 @@ def test_it_refuses_running_members_too_few_and_two_sets(members, make_set, tmp_
     other = make_set(1, name="other")
     stop_all(other)
     stop_all(members)
-    assert "only 1 of the 3 voters" in refusal(members.members[:1])
+    assert "only 2 of the 3 voters" in refusal(members.members[:2])  # One of them may be old.
     assert "not all of one set" in refusal(members.members + other.members)
