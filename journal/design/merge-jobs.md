@@ -29,3 +29,5 @@ A leader of 0.6.0 would take the record for an update with no filter, so it need
 An atomic run waits without a thread. A new leader first lines up the jobs that it inherits, with the one that has begun to write ahead. An atomic run that was given up keeps its turn until its commit has ended.
 
 **Cost.** Results are logged twice, and take disk on every member until they are merged. Runs into one collection no longer overlap, so a short one waits for a long one.
+
+**What the first version got wrong.** It ran the pipeline on a thread of the writes (KB1551), took a renamed source for an empty one (KB1554), and counted on deleted chunks being freed soon (KB1553).

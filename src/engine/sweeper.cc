@@ -91,8 +91,9 @@ class Survey {
       dead_ = bytes_ * (1 - static_cast<double>(*family.live_value_bytes) / std::max(values, 1.0)) -
               static_cast<double>(family.dropped_bytes);
     } else {
-      dead_ = family.overwrites ? young_bytes
-                                : bytes_ * tombstones / std::max(entries - tombstones, 1.0);
+      // A small table of tombstones can hide large values in settled ones.
+      dead_ = std::max(family.overwrites ? young_bytes : 0,
+                       bytes_ * tombstones / std::max(entries - tombstones, 1.0));
     }
     dead_ = std::clamp(dead_, 0.0, bytes_);
     is_upper_bound_ = family.overwrites && !family.live_value_bytes;

@@ -2,6 +2,8 @@
 #include <fstream>
 #include <thread>
 
+#include "store/batch.h"
+#include "store/step.h"
 #include "support/faulty_disk.h"
 #include "unit/store/fixture.h"
 
@@ -88,6 +90,24 @@ TEST_F(FreeDeletedTest, ATightDiskFreesOnlyWhatIsWorthIt) {
   for (int id = kDocuments; id < kDocuments + 200; ++id) db_->Delete(kNs, std::to_string(id));
   EXPECT_FALSE(step(runtime::Pressure::kNone));
   while (table_bytes() > full_bytes_) step(runtime::Pressure::kTight);
+}
+
+TEST_F(FreeDeletedTest, ATightDiskFreesLargeSessionRecordsThatHadSettled) {
+  const auto set_all = [&](size_t bytes) {
+    store().Run([&](Step& step) {
+      for (int i = 0; i < 300; ++i)
+        step.batch().SetSessionRecord(std::to_string(i), RandomBytes(bytes));
+    });
+    store().Barrier();
+  };
+  set_all(100'000);
+  FreeAll();
+  set_all(0);
+  const Deadline give_up = Clock::now() + std::chrono::seconds(30);
+  while (table_bytes() >= 2 * full_bytes_ && Clock::now() < give_up) {
+    store().FreeDeleted([] { return UINT64_MAX; }, runtime::Pressure::kTight);
+  }
+  EXPECT_LT(table_bytes(), 2 * full_bytes_);
 }
 
 TEST_F(FreeDeletedTest, AStoreOfLiveDataIsLeftAloneAndSoAreItsSnapshots) {
