@@ -18,4 +18,4 @@ their positions, and the decoder gives their events there, so an abort or a fail
 **Tests.** `tests/e2e/streams/test_large_transactions.py`.
 
 **Cost.** It needs set version 8, and until then the net change remains. Such a transaction logs every version, even if it aborts, and waits or fails as other writes do when the set is overloaded
-or full. Every stream of the member reads its events, whatever its filter.
+or full. A stream whose scope includes the transaction needs the log from its first tick, as for a large statement, and gets error 286 if no member has kept that.

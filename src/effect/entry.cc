@@ -130,6 +130,8 @@ void PutTransaction(std::string& out, const Transaction& transaction, uint8_t ve
   if (version < kSetVersion8) return;
   PutVarint(out, transaction.events_at.size());
   for (const Position position : transaction.events_at) PutVarint(out, position.number());
+  PutVarint(out, transaction.event_namespaces.size());
+  for (const std::string_view ns : transaction.event_namespaces) PutBytes(out, ns);
 }
 
 void PutTick(std::string& out, const Tick& tick, uint8_t version) {
@@ -195,6 +197,9 @@ Transaction GetTransaction(Reader& in, uint8_t version, Superseded superseded) {
   }
   if (version < kSetVersion8) return transaction;
   for (const uint64_t position : GetNumbers(in)) transaction.events_at.emplace_back(position);
+  for (uint64_t left = in.Varint(); left > 0; --left) {
+    transaction.event_namespaces.push_back(in.Bytes());
+  }
   return transaction;
 }
 

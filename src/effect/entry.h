@@ -84,6 +84,7 @@ struct Transaction {
   int64_t number = 0;
   // From set version 8 on. If any, its events are those of these ticks, and its parts give none.
   std::vector<Position> events_at;
+  std::vector<std::string_view> event_namespaces;  // So that other streams need not read those.
 };
 
 // Every member keeps its snapshot at exactly this position for a while.

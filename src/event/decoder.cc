@@ -75,6 +75,12 @@ Position Decoder::wanted() const {
   return pieces_left_ != 0 ? wanted_ : Position(0);
 }
 
+std::span<const std::string_view> Decoder::earlier_namespaces() const {
+  const auto& body = entry_->entry.body;
+  if (const auto* commit = std::get_if<effect::Writes>(&body)) return {&commit->ns, 1};
+  return std::get<effect::Transaction>(body).event_namespaces;
+}
+
 void Decoder::TakeBack() {
   --event_.number;
   if (event_.notice != nullptr) return;

@@ -41,8 +41,8 @@ class Decoder {
 
   // Whether its events are in earlier entries.
   bool looks_back() const { return wanted_ != 0 || tick_ || !ticks_left_.empty(); }
-  // Before the first call of Next. Empty for a transaction, which may have several.
-  std::string_view ns_of_pieces() const { return own_.empty() ? "" : own_.front().ns; }
+  // If so, their namespaces.
+  std::span<const std::string_view> earlier_namespaces() const;
 
   // Of the memory that it holds, with its share of what others hold too.
   size_t bytes() const;

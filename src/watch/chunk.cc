@@ -18,8 +18,8 @@ void ForEachHash(Position position, std::string_view payload, const Topic& topic
   if (!effect::StampOf(payload)) return add(Interest::kEveryStream);  // Each must fail there.
   event::Decoder decoder(position, payload);
   if (decoder.looks_back()) {
-    const std::string_view ns = decoder.ns_of_pieces();
-    return add(ns.empty() ? Interest::kEveryStream : topic.HashOf(ns));
+    for (const std::string_view ns : decoder.earlier_namespaces()) add(topic.HashOf(ns));
+    return;
   }
   store::Record record;
   while (const event::Event* event = decoder.Next()) {

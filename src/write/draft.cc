@@ -9,6 +9,7 @@
 #include "bson/builder.h"
 #include "bson/key.h"
 #include "collation/collator.h"
+#include "write/events_ahead.h"
 #include "write/piece_writer.h"
 
 namespace underway::write {
@@ -365,10 +366,14 @@ Submission Draft::Seal() {
 }
 
 Sequenced Draft::SubmitTogether(std::deque<Draft>& drafts, std::string_view session,
-                                int64_t txn_number, std::vector<Position> events_at) {
+                                int64_t txn_number, const EventsAhead& events) {
   effect::Transaction transaction;
   if (drafts.front().LogsDetails()) {
-    transaction = {DescribeInOrder(drafts), session, txn_number, std::move(events_at)};
+    transaction = {DescribeInOrder(drafts),
+                   session,
+                   txn_number,
+                   events.positions(),
+                   {events.namespaces().begin(), events.namespaces().end()}};
   } else {
     for (const Draft& draft : drafts) transaction.parts.push_back(draft.Describe());
   }

@@ -18,6 +18,7 @@
 
 namespace underway::write {
 
+class EventsAhead;
 class PieceWriter;
 
 class Draft {
@@ -79,7 +80,7 @@ class Draft {
   Sequenced Submit(const Feed* feed = nullptr);
   // Logs all their changes, to distinct collections, as one entry. They are of no use afterwards.
   static Sequenced SubmitTogether(std::deque<Draft>& drafts, std::string_view session,
-                                  int64_t txn_number, std::vector<Position> events_at);
+                                  int64_t txn_number, const EventsAhead& events);
   // Moves an empty draft to the newest snapshot.
   void Renew();
   // For work that was outrun before. Until the next Submit or Renew it keeps a feed of its own, so

@@ -42,6 +42,7 @@ void EventsAhead::LogEntry(Services& services, Term term, std::span<const Event>
                            : made.emplace_back(Superseded(event.document, event.details, 0));
     std::vector<effect::Writes>& parts = tick.events_ahead;
     if (parts.empty() || parts.back().collection != event.collection->id) {
+      namespaces_.insert(event.collection->ns);
       parts.push_back({.collection = event.collection->id, .ns = event.collection->ns});
     }
     parts.back().writes.push_back(

@@ -2,7 +2,9 @@
 // give them only at that commit, which names their entries.
 #pragma once
 
+#include <set>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "write/edit.h"
@@ -25,11 +27,13 @@ class EventsAhead {
   void Log(Services& services, Term term, std::vector<Event> events);
 
   const std::vector<Position>& positions() const { return positions_; }
+  const std::set<std::string>& namespaces() const { return namespaces_; }
 
  private:
   void LogEntry(Services& services, Term term, std::span<const Event> events);
 
   std::vector<Position> positions_;
+  std::set<std::string> namespaces_;
   uint32_t logged_through_ = 0;  // An order.
 };
 

@@ -397,7 +397,7 @@ std::optional<Position> Transaction::Commit(const Retry& retry, const Caller* ca
   if (!refusal) refusal = services_.disk_room.Admit(footprint, room);
   if (refusal) throw Error(*refusal);
   const Sequenced sequenced =
-      Draft::SubmitTogether(drafts, retry.session, retry.txn_number, events_ahead_.positions());
+      Draft::SubmitTogether(drafts, retry.session, retry.txn_number, events_ahead_);
   was_outrun_ |= sequenced.verdict == Verdict::kOutrun;
   if (sequenced.verdict == Verdict::kHeldBack) throw HeldBack();
   if (sequenced.verdict != Verdict::kAccepted) return std::nullopt;

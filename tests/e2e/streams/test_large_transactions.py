@@ -5,6 +5,7 @@ import os
 import pytest
 from harness import wait_until
 from job_tools import make_leader
+from replica_tools import SHORT_RETENTION, outrun_retention
 from stream_tools import RandomWrites, contents, replay, take, take_through
 
 IMAGES = {"changeStreamPreAndPostImages": {"enabled": True}}
@@ -60,6 +61,20 @@ def test_its_events_are_those_of_the_same_writes_in_a_small_transaction(db, opti
 
     db.create_collection("scans")
     assert events_of(padding=1 << 20) == events_of(padding=1)
+
+
+def test_a_stream_of_another_collection_does_not_need_its_early_entries(make_set):
+    members = make_set(1, SHORT_RETENTION)
+    shop = members.client.shop
+    shop.scans.insert_one({"_id": 1})
+    with members.client.start_session() as session:
+        session.start_transaction()
+        rewrite(shop.scans, session)
+        outrun_retention(members)
+        with shop.invoices.watch() as stream:
+            session.commit_transaction()
+            shop.invoices.insert_one({"_id": "after"})
+            assert stream.next()["documentKey"] == {"_id": "after"}
 
 
 def test_beside_a_member_of_0_6_0_it_gives_what_became_of_each_document(make_set, release_0_6_0):
