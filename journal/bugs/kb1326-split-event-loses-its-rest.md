@@ -12,4 +12,4 @@ lost: an event can split elsewhere into as many, and a delete would end streams 
 
 **Tests.** `tests/e2e/streams/test_large_events.py`.
 
-**Cost.** Those tokens are 16 characters longer, and a member of 0.6.0 refuses them with error 280.
+**Cost.** Those tokens are 16 characters longer, so they wait for set version 8 (KB1573).

@@ -37,7 +37,8 @@ void MajorityClock::Hear(const MemberId& member, int64_t wall_ms, LocalTime now,
     kept = reading;
   }
   kept.last_wall_ms = wall_ms;
-  kept.fell = reading.offset_ms < kept.offset_ms - kToleranceMs;
+  const bool fell = reading.offset_ms < kept.offset_ms - kToleranceMs;
+  kept.doubted_until_ms = fell ? kept.steady_ms + kBestReadingMs + kCarryMs : -kNoBound;
   kept.round_trip_ms = round_trip_ms;
   Rank();
 }
@@ -46,17 +47,17 @@ void MajorityClock::Rank() {
   std::vector<int64_t> offsets;
   std::vector<int64_t> heard;
   int64_t round_trip_ms = 0;
-  bool any_fell = false;
+  int64_t doubted_until_ms = -kNoBound;
   for (const MemberId& voter : others_) {
     if (const auto found = readings_.find(voter); found != readings_.end()) {
       offsets.push_back(found->second.offset_ms);
-      any_fell |= found->second.fell;
+      doubted_until_ms = std::max(doubted_until_ms, found->second.doubted_until_ms);
       heard.push_back(found->second.last_wall_ms);
       round_trip_ms = std::max(round_trip_ms, found->second.round_trip_ms);
     }
   }
   longest_round_trip_ms_ = round_trip_ms;
-  any_fell_ = any_fell;
+  doubted_until_ms_ = doubted_until_ms;
   std::ranges::sort(offsets, std::greater());
   std::ranges::sort(heard, std::greater());
   const auto latest = [](const std::vector<int64_t>& all, size_t members, int64_t otherwise) {
@@ -99,8 +100,10 @@ bool MajorityClock::MayBeLate(int64_t stamp_ms, LocalTime now) const {
   const bool delayed =
       stamp_ms < now.wall_ms && now.wall_ms - stamp_ms <= longest_round_trip_ms_ + kToleranceMs;
   const int64_t now_ms = NowMillis(now);
-  const bool outdated = any_fell_ && now_ms > now.wall_ms;
-  return !known_ || delayed || outdated || now_ms > stamp_ms + kToleranceMs;
+  const bool outdated = now.steady_ms < doubted_until_ms_ && now_ms > now.wall_ms;
+  // The ceiling also holds `now_ms` back, if this member's own clock is slow.
+  const int64_t likely_ms = std::max(now_ms, now.steady_ms + earliest_median_);
+  return !known_ || delayed || outdated || likely_ms > stamp_ms + kToleranceMs;
 }
 
 }  // namespace underway::replica

@@ -57,7 +57,8 @@ class MajorityClock {
     int64_t steady_ms = 0;     // When it was taken.
     int64_t last_wall_ms = 0;  // What the member said last, which may be a later reading.
     int64_t round_trip_ms = 0;
-    bool fell = false;  // That was far lower: it was delayed, or the clock has gone back.
+    // If that was far lower, it was delayed or the clock has gone back. This steady time tells.
+    int64_t doubted_until_ms = -kNoBound;
   };
 
   void Rank();
@@ -66,7 +67,7 @@ class MajorityClock {
   std::vector<MemberId> others_;
   std::map<MemberId, Reading> readings_;
   std::atomic<bool> known_ = false;
-  std::atomic<bool> any_fell_ = false;
+  std::atomic<int64_t> doubted_until_ms_ = -kNoBound;
   std::atomic<bool> one_is_minority_ = false;
   std::atomic<int64_t> ceiling_ms_ = kNoBound;  // No later time counts as reached.
   std::atomic<int64_t> longest_round_trip_ms_ = 0;

@@ -78,8 +78,8 @@ bool ReadsImages(const filter::Node& node) {
 
 }  // namespace
 
-Stages::Stages(bson::View pipeline, const expr::Variables& variables, bool looks_up)
-    : looks_up_(looks_up) {
+Stages::Stages(bson::View pipeline, const expr::Variables& variables, bool names_rest)
+    : names_rest_(names_rest) {
   for (auto next = ++pipeline.begin(); next != pipeline.end(); ++next) {
     const bson::View spec = bson::ToDocument(*next);
     if (spec.Count() != 1) Fail(kNotOneField, "a stage must have exactly one field");
@@ -139,7 +139,7 @@ std::vector<bson::Document> Stages::Apply(bson::Document event, Token token) con
   std::optional<bson::Document> made = Transform(std::move(event));
   if (!made) return {};
   const size_t bytes = made->bytes().size();
-  if (splits_ && bytes > bson::kMaxDocumentBytes) return Split(FieldsOf(*made), token, looks_up_);
+  if (splits_ && bytes > bson::kMaxDocumentBytes) return Split(FieldsOf(*made), token, names_rest_);
   if (bytes > kMaxEventBytes) FailTooLarge(bytes, fmt::format("end the pipeline with {}", kSplit));
   std::vector<bson::Document> whole;
   whole.push_back(std::move(*made));
@@ -152,12 +152,12 @@ std::vector<bson::Document> Stages::ApplyAfter(bson::Document event, Token given
   if (given.rest != 0) {
     const std::vector<uint64_t> sums = ChecksumsToEnd(fields);
     if (const auto found = std::ranges::find(sums, given.rest); found != sums.end()) {
-      return Split(Fields(fields).subspan(found - sums.begin()), given, looks_up_);
+      return Split(Fields(fields).subspan(found - sums.begin()), given, names_rest_);
     }
   } else {
     // Release 0.6.0 numbered the last fragment too, so none may be left.
     const size_t count = std::exchange(given.part, Token::kWhole);
-    std::vector<bson::Document> fragments = Split(fields, given, looks_up_);
+    std::vector<bson::Document> fragments = Split(fields, given, names_rest_);
     if (fragments.size() >= std::max<size_t>(count, 2)) {
       fragments.erase(fragments.begin(), fragments.begin() + static_cast<ptrdiff_t>(count));
       return fragments;

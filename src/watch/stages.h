@@ -14,8 +14,8 @@ namespace underway::watch {
 class Stages {
  public:
   // Borrows `pipeline`, and passes over its first stage. Throws for one that streams do not allow.
-  // With `looks_up`, an event may differ each time that it is made.
-  Stages(bson::View pipeline, const expr::Variables& variables, bool looks_up);
+  // `names_rest` fills Token::rest, for events that may differ each time that they are made.
+  Stages(bson::View pipeline, const expr::Variables& variables, bool names_rest);
 
   // Those that come before any other stage.
   std::span<const filter::Filter> first_filters() const { return first_filters_; }
@@ -34,7 +34,7 @@ class Stages {
  private:
   std::optional<bson::Document> Transform(bson::Document event) const;
 
-  const bool looks_up_;
+  const bool names_rest_;
   std::vector<filter::Filter> first_filters_;
   std::vector<std::variant<filter::Filter, project::Projection>> rest_;
   bool splits_ = false;

@@ -1,6 +1,7 @@
 """Events that must be split."""
 
 import pytest
+from harness import wait_until
 from pymongo.errors import OperationFailure
 
 SPLIT = [{"$changeStreamSplitLargeEvent": {}}]
@@ -47,6 +48,19 @@ def test_a_resume_within_an_event_that_the_filter_now_rejects_fails(db):
     with pytest.raises(OperationFailure) as failure:
         next_after(db, pipeline, first)
     assert failure.value.code == 280
+
+
+def test_a_member_of_0_6_0_resumes_within_an_event(make_set, release_0_6_0):
+    members = make_set(2, start=False)
+    new, old = members.members
+    old.binary = release_0_6_0
+    db = members.start().client.shop
+    db.c.insert_one({"_id": 1, "body": ""})
+    with wait_until(lambda: new.client.shop.c.watch(SPLIT, "updateLookup")) as stream:
+        db.c.update_one({}, {"$set": {"body": BODY}})
+        first = stream.next()
+    members.wait_until_caught_up()
+    assert next_after(old.client.shop, SPLIT, first)["splitEvent"] == {"fragment": 2, "of": 2}
 
 
 def test_an_update_of_very_many_fields_reaches_a_stream(db):

@@ -56,6 +56,26 @@ TEST(MajorityClock, TheTimeIsInDoubtUntilClocksThatWentBackAreBelieved) {
   }
 }
 
+TEST(MajorityClock, TheDoubtOfADeadMembersLastMessageLapses) {
+  MajorityClock clock;
+  clock.SetVoters({"b", "c"});
+  clock.Hear("c", kTrue, {kTrue - kDay, 0});
+  clock.Hear("c", kTrue + 200, {kTrue - kDay + 900, 900});
+  const LocalTime later{kTrue - kDay + 5000, 5000};
+  clock.Hear("b", kTrue + 5000, later);
+  EXPECT_FALSE(clock.MayBeLate(clock.ReachedMillis(later), later));
+}
+
+TEST(MajorityClock, AfterAPauseTheStampOfASlowClockIsLate) {
+  MajorityClock clock;
+  clock.SetVoters({"b", "c"});
+  for (const char* member : {"b", "c"}) clock.Hear(member, kTrue, {kTrue - kDay, 0});
+  for (const int64_t pause_ms : {200, 6000}) {
+    const LocalTime now{kTrue - kDay + pause_ms, pause_ms};
+    EXPECT_EQ(clock.MayBeLate(clock.ReachedMillis(now), now), pause_ms == 6000);
+  }
+}
+
 TEST(MajorityClock, DelayedMessagesLeaveTheOwnClockInUse) {
   MajorityClock clock;
   clock.SetVoters({"b"});
