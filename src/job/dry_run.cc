@@ -122,9 +122,9 @@ class DryRun {
 }  // namespace
 
 bson::Document FindDuplicates(const Environment& env,
-                              std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
-                              const catalog::IndexSpec& spec, Operation& op) {
-  return DryRun(env, std::move(snapshot), spec, op).Run(ns);
+                              const std::shared_ptr<const store::Snapshot>& snapshot,
+                              std::string_view ns, const catalog::IndexSpec& spec, Operation& op) {
+  return DryRun(env, snapshot, spec, op).Run(ns);
 }
 
 }  // namespace underway::job

@@ -10,7 +10,7 @@ namespace underway::job {
 
 // See Engine::FindDuplicates. It sorts as a build does, but keeps no checkpoint and no file.
 bson::Document FindDuplicates(const Environment& env,
-                              std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
-                              const catalog::IndexSpec& spec, Operation& op);
+                              const std::shared_ptr<const store::Snapshot>& snapshot,
+                              std::string_view ns, const catalog::IndexSpec& spec, Operation& op);
 
 }  // namespace underway::job

@@ -479,11 +479,11 @@ void Engine::AwaitLive(catalog::JobId id, std::string ns, std::vector<std::strin
   parts_->AwaitLive(id, std::move(ns), std::move(indexes), std::move(done));
 }
 
-bson::Document Engine::FindDuplicates(std::shared_ptr<const store::Snapshot> snapshot,
+bson::Document Engine::FindDuplicates(const std::shared_ptr<const store::Snapshot>& snapshot,
                                       std::string_view ns, const catalog::IndexSpec& spec,
                                       Operation& op) {
   op.RequirePool();
-  return parts_->runner().FindDuplicates(std::move(snapshot), ns, spec, op);
+  return parts_->runner().FindDuplicates(snapshot, ns, spec, op);
 }
 
 }  // namespace underway::job

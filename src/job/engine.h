@@ -70,7 +70,7 @@ class Engine {
 
   // The dry run of a unique index, over one snapshot, in bounded memory. Blocks. Returns
   // {duplicateKeys: N, duplicates: [{key: {...}, ids: [...]}]}, listing the first hundred keys.
-  bson::Document FindDuplicates(std::shared_ptr<const store::Snapshot> snapshot,
+  bson::Document FindDuplicates(const std::shared_ptr<const store::Snapshot>& snapshot,
                                 std::string_view ns, const catalog::IndexSpec& spec, Operation& op);
 
  private:

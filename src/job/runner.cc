@@ -186,7 +186,7 @@ bool Runner::Idle() const {
   return planned_wakes_ == wakes_ && tasks_.empty() && plan_.work.empty();
 }
 
-bson::Document Runner::FindDuplicates(std::shared_ptr<const store::Snapshot> snapshot,
+bson::Document Runner::FindDuplicates(const std::shared_ptr<const store::Snapshot>& snapshot,
                                       std::string_view ns, const catalog::IndexSpec& spec,
                                       Operation& op) {
   std::unique_lock lock(mutex_);
@@ -199,8 +199,8 @@ bson::Document Runner::FindDuplicates(std::shared_ptr<const store::Snapshot> sna
     changed_.notify_all();
   };
   Progress progress;
-  return job::FindDuplicates({store_, options_, memory_, *throttle, progress}, std::move(snapshot),
-                             ns, spec, op);
+  return job::FindDuplicates({store_, options_, memory_, *throttle, progress}, snapshot, ns, spec,
+                             op);
 }
 
 void Runner::Supervise() {

@@ -67,7 +67,7 @@ class Runner {
   bool Idle() const;
 
   // See Engine::FindDuplicates.
-  bson::Document FindDuplicates(std::shared_ptr<const store::Snapshot> snapshot,
+  bson::Document FindDuplicates(const std::shared_ptr<const store::Snapshot>& snapshot,
                                 std::string_view ns, const catalog::IndexSpec& spec, Operation& op);
 
  private:
