@@ -1,0 +1,31 @@
+# Jobs on disks capped at 10 MiB/s
+
+[An earlier run](users-day.md) left open whether a migration ends at that cap (KB1206). These runs used `tools/capped_jobs.py`: three members on one busy machine, each with 256 MiB of cache
+and a loop device capped at 10 MiB/s each way. Tables were kept out of the kernel's cache. Five operations in six were writes, and deletes balanced inserts. Each row is one run.
+
+*Before* is the code of this round without its last fixes of jobs. *After* rests the cache warmer, and measures the old copy in a turn.
+
+| Job | Code | Invoices | Writes a second | Live after, s | On every member, s | Answers checked; wrong; failed |
+|---|---|--:|--:|--:|--:|---|
+| Unique build | Before | 800,000 | 600 | 18 | 21 | 39,313; 0; 0 |
+| Migration beside the old copy | Before | 700,000 | 1,333 | Stopped after 970, at 17 to 49% | | |
+| The same | Before | 550,000 | 600 | About 1,010 | Cut off after 1,100, with one member at 74% | |
+| The same | After | 550,000 | 600 | 440 | 644 | 488,449; 0; 0 |
+| Migration in place | Before | 450,000 | 600 | 849 | 1,192 | 882,721; 0; 0 |
+| The same | After | 450,000 | 600 | 1,094 | 1,514 | 1,114,849; 0; 0 |
+
+In each run that ended, every member's totals matched and its indexes validated. No sampled `percent` of a migration ever fell. The stores held only 300 to 660 MiB, so this says nothing of the full size.
+The unique build was too short to say much.
+
+**The member that was next to lead crawled.** In the third row it gained 0.3 points of `percent` in 90 s. Over 12 s its cache warmer read 30 MB, compactions 47 MB and the job 10 MB. The warmer
+[now rests](../bugs/kb1206-warming-starved-a-migration.md) in that case. The leader was slow in that run too, so not all of the gain in the fourth row is the warmer's.
+
+**With 1,333 writes a second the traffic itself fell behind,** by 3 s at the end. Compactions took three quarters of the leader's reads, and its scan gained about half a point a minute. We stopped the run since it had
+used up our disk space. So we still do not know how long a migration takes on a disk that its traffic fills.
+
+**A turn shows 0% while it reads its old copy.** That took 70 to 110 s once it read whole documents, and up to 120 s from column files. Writes during the replay once raised a member's backlog for some tens of seconds, and it then fell to 0.
+Of 900 MiB free, a member never had under 300.
+
+**Requests noticed.** Beside the old copy, write p99 rose from 21 to 135 ms, and read p99 from 8 to 56 ms.
+
+The third run ended early by our own mistake, with a signal that was meant to let it go on.
