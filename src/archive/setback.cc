@@ -33,7 +33,8 @@ class Crossings {
     const Step step{.ms = now_ms - clock_ms_,
                     .follows_late = follows_late,
                     .may_be_outage = follows_late || entry.term != term_,
-                    .ends_setback = now_ms >= stood_ms - kTwoTicksMs};
+                    .ends_setback = now_ms >= stood_ms - kTwoTicksMs &&
+                                    now_ms - clock_ms_ <= setback_ms_ + kTwoTicksMs};
     if (clock_ms_ < time_ms_ && time_ms_ <= now_ms) Cross(step);
     if (step.ms < -kSkewMs) GoBack(step);
     if (step.ms > kLongestStepMs) {
@@ -77,7 +78,7 @@ class Crossings {
     int64_t ms = 0;
     bool follows_late = false;
     bool may_be_outage = false;  // Otherwise at most kLongestStepMs have really passed.
-    bool ends_setback = false;
+    bool ends_setback = false;   // And goes no further.
   };
 
   void Cross(const Step& step) {
@@ -94,6 +95,7 @@ class Crossings {
   }
 
   void GoBack(const Step& step) {
+    setback_ms_ = -step.ms;
     if (unproved_jump_ms_ && std::abs(*unproved_jump_ms_ + step.ms) <= kTwoTicksMs) {
       unproved_jump_ms_.reset();
     }
@@ -115,6 +117,7 @@ class Crossings {
   int64_t skipped_to_ms_ = 0;
   bool reentered_ = false;  // The clock went back into that step, which may thus have been a jump.
   int64_t leap_ms_ = 0;     // The last long step ahead.
+  int64_t setback_ms_ = 0;  // The size of the last.
   bool leapt_since_shown_ = false;
   bool jumped_ = false, shown_after_jump_ = false;
   bool late_ = false;

@@ -139,6 +139,22 @@ def test_a_time_in_an_outage_is_not_where_a_fast_clock_showed_it(make_set, tmp_p
     assert "cannot tell when" in archive.refusal(shown)
 
 
+@pytest.mark.timed
+def test_a_second_fast_spell_does_not_vouch_for_the_first(make_set, tmp_path):
+    members, member = one_member_with_a_clock(make_set)
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        shown = show_a_false_time(members, archive, 8)
+        for shift in (0, 3600):
+            shift_clock(member, shift)
+            members.client.shop.notes.insert_one({})
+        member.stop()
+        shift_clock(member, 0)
+        wait_until(lambda: instant() > shown, "that time")
+        members.start().client.shop.other.insert_one({})
+        wait_until(lambda: shown < archive.status()["latest"] <= instant(), "the archive")
+    assert "cannot tell when" in archive.refusal(shown)
+
+
 def test_an_archive_claims_no_time_that_has_not_come(make_set, tmp_path):
     members, member = one_member_with_a_clock(make_set)
     with Archive(tmp_path / "archive", members.uri) as archive:
