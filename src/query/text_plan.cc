@@ -76,7 +76,7 @@ class TextPlan : public Plan {
 
  private:
   bool Advance(Operation& op) {
-    if (!source_) source_.emplace(snapshot_, ns_, query_, stats_);
+    if (!source_) source_.emplace(snapshot_, ns_, query_, stats_).YieldFailures();
     if (!order_.empty() && !sorter_) Sort(op);
     if (query_.limit != 0 && stats_.returned == query_.limit) return false;
     for (;; ++skipped_) {
@@ -86,13 +86,25 @@ class TextPlan : public Plan {
         sorted_ = *next;
         if (const bson::Element failure = Field(sorted_, "f"); !failure.value.missing())
           throw filter::Undecided(bson::record::Get<Error>(failure));
-      } else if (!source_->Advance(op, [](double) { return false; })) {
+      } else if (!AdvanceUnsorted(op)) {
         return false;
       }
       if (skipped_ == query_.skip) break;
     }
     ++stats_.returned;
     return true;
+  }
+
+  // As in failures.h, a failure comes after all matches, unless they are all to be read anyway.
+  bool AdvanceUnsorted(Operation& op) {
+    const bool defers = query_.limit != 0 || query_.may_stop_early || query_.any_order;
+    while (source_->Advance(op, [](double) { return false; })) {
+      if (!source_->failure()) return true;
+      if (!failure_) failure_ = source_->failure();
+      if (!defers) break;
+    }
+    if (failure_) throw filter::Undecided(*failure_);
+    return false;
   }
 
   // The sorter holds {s: score, d: document or its key}. The best few by score are found in the
@@ -117,13 +129,13 @@ class TextPlan : public Plan {
     const auto is_too_low = [&](double score) {
       return score_first && sorter.Excludes(begin_key(score));
     };
-    source_->YieldFailures();
     while (source_->Advance(op, is_too_low)) {
       const double score = source_->score();
       begin_key(score);
       if (!score_only) {
         key += sort_key.Of(expr::AddScore(source_->Current(op), has_score ? score : 0, scored_));
       }
+      if (source_->failure()) key += '\0';  // After those that tie with it.
       if (sorter.Excludes(key)) continue;
       item.clear();
       picked.clear();
@@ -158,6 +170,7 @@ class TextPlan : public Plan {
   std::optional<TextSource> source_;
   std::optional<Sorter> sorter_;
   bson::View sorted_;
+  std::optional<Error> failure_;
   std::optional<store::Record> fetched_;
   std::string scored_;
 };

@@ -274,3 +274,15 @@ def test_a_sorted_search_fails_only_on_a_document_that_is_reached(db, sort, othe
     assert [each["_id"] for each in db.c.find(query, sort=[sort], limit=bad)] == list(range(bad))
     with refused(naming="zero"):
         list(db.c.find(query, sort=[sort], limit=bad + 1))
+
+
+@pytest.mark.parametrize("sort", [None, ["firm"], [("score", {"$meta": "textScore"})]])
+def test_a_search_puts_a_failure_after_the_matches_that_tie_with_it(db, sort):
+    db.c.insert_many({"_id": n, "firm": 1, "memo": "repair", "count": n} for n in range(5))
+    db.c.create_index([("memo", "text")])
+    query = {"$text": {"$search": "repair"}, "$expr": {"$divide": [9, "$count"]}}
+    assert [each["_id"] for each in db.c.find(query, sort=sort, limit=4)] == [1, 2, 3, 4]
+    assert db.c.update_one(query, {"$set": {"seen": True}}).modified_count == 1
+    for limit in (5, 0):
+        with refused(naming="zero"):
+            list(db.c.find(query, sort=sort, limit=limit))
