@@ -1,5 +1,7 @@
 #include "apply/pieces.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <map>
 
@@ -44,6 +46,11 @@ bool IsMostlyDetails(const effect::Writes& part) {
   return 2 * details > documents;
 }
 
+// Before set version 7, only the pieces name their own.
+std::span<const uint64_t> WithdrawnBy(const effect::Writes& commit) {
+  return commit.all_withdrawn.empty() ? commit.withdrawn : commit.all_withdrawn;
+}
+
 void RequireFit(bool fits) {
   if (!fits) Fail(Code::kDataCorruptionDetected, "the pieces of a large change do not fit");
 }
@@ -53,8 +60,9 @@ void RequireFit(bool fits) {
 class Pieces::Prepared {
  public:
   Prepared(const store::Snapshot& snapshot, catalog::CollectionId collection,
-           store::GivenUp given_up = {})
+           store::GivenUp given_up = {}, std::span<const uint64_t> skipped = {})
       : collection_(collection),
+        skipped_(skipped.begin(), skipped.end()),
         layer_(std::make_shared<store::Layer>(snapshot, collection)),
         tally_(std::move(given_up)) {}
 
@@ -123,6 +131,10 @@ class Pieces::Prepared {
     }
     for (const effect::Write& write : part.writes) {
       RequireFit(write.patch.empty());
+      if (skipped_.contains(writes_.size())) {
+        writes_.push_back({});
+        continue;
+      }
       const size_t first_item = layer_->size();
       const uint64_t counted = tally_.bytes();
       const bool doomed = !Change(write, step);
@@ -167,6 +179,8 @@ class Pieces::Prepared {
   }
 
   const catalog::CollectionId collection_;
+  // Writes that are known to be withdrawn. Beside newer documents, they could change any index.
+  const absl::flat_hash_set<uint64_t> skipped_;
   std::shared_ptr<store::Layer> layer_;
   uint64_t pieces_ = 0;
   std::string part_;  // Not yet whole.
@@ -210,7 +224,8 @@ Weight Pieces::Prepare(const effect::Writes& commit, Step& step, const store::Gi
   RequireFit(commit.pieces == StoredPieces(before));
   needs_step_ = !prepared_ || !given_up.empty() || !prepared_->Reaches(commit.pieces, before);
   if (needs_step_) {
-    prepared_ = std::make_unique<Prepared>(before, commit.collection, given_up);
+    prepared_ =
+        std::make_unique<Prepared>(before, commit.collection, given_up, WithdrawnBy(commit));
     for (uint64_t number = 0; number < commit.pieces; ++number) {
       const std::string payload = before.Piece(Number(number)).value_or("");
       prepared_->Add(std::get<effect::Piece>(effect::Decode(payload).body), step);

@@ -86,7 +86,13 @@ std::string EnforceIndexes(Link* source, Link& target, const Contents& contents)
     const Namespace ns = Namespace::Parse(pair.ns);
     try {
       if (source == nullptr) Fail(Code::kHostUnreachable, "the source is absent");
-      MatchIndexes(*source, target, ns, pair.target_uuid, {.enforce = true, .only_add = true});
+      const Listing originals = List(*source, {.database = ns.database});
+      const auto original = originals.find(pair.ns);
+      if (original == originals.end() || original->second.uuid != pair.source_uuid) {
+        Fail(Code::kNamespaceNotFound, "its original has gone");
+      }
+      MatchIndexes(*source, target, ns, pair.target_uuid,
+                   {.enforce = true, .only_add = true, .only_unique = true});
     } catch (const Error&) {
       left.push_back(pair.ns);
     }

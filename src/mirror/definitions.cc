@@ -186,7 +186,11 @@ IndexSteps PlanIndexes(const Indexes& originals, const Indexes& copies, const In
       steps.create.push_back(ToCreate(original, has_twin(original), rules));
     }
   }
-  return steps;
+  if (!rules.only_unique) return steps;
+  std::erase_if(steps.modify, [](View change) {
+    return change["unique"].missing() && change["prepareUnique"].missing();
+  });
+  return {.modify = std::move(steps.modify)};
 }
 
 }  // namespace underway::mirror

@@ -30,6 +30,7 @@ struct IndexRules {
   bool only_add = false;  // Nothing is dropped or relaxed.
   // The collection has other firms' documents, so nothing is made stricter either.
   bool shared = false;
+  bool only_unique = false;  // Existing indexes are made unique, and nothing else changes.
 };
 
 struct IndexSteps {

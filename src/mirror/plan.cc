@@ -146,9 +146,13 @@ void CheckShared(Link& source, Link& target, const Listing& originals, Plan& pla
     if (const auto problem = DescribeUnequal(name, original, copy->second))
       plan.obstacles.push_back({*problem, "Make it the same in both first."});
     if (original.is_view || copy->second.is_view) continue;
-    const IndexSteps steps = PlanIndexes(ListIndexes(source, ns, Finished::kInTheSet),
-                                         ListIndexes(target, ns, Finished::kOnTheLeader),
-                                         {.only_add = true, .shared = target.HasMatch(ns, {})});
+    Indexes indexes = ListIndexes(source, ns, Finished::kInTheSet);
+    const Indexes own = ListIndexes(target, ns, Finished::kOnTheLeader);
+    IndexSteps steps =
+        PlanIndexes(indexes, own, {.only_add = true, .shared = target.HasMatch(ns, {})});
+    // An empty collection may gain unique indexes. An expiry would delete what others write there.
+    std::erase_if(indexes, [](bson::View index) { return index["expireAfterSeconds"].missing(); });
+    steps.unequal.merge(PlanIndexes(indexes, own, {.only_add = true, .shared = true}).unequal);
     for (const std::string& index : steps.unequal) {
       plan.obstacles.push_back({DescribeUnequal(ns, index), "Make it the same in both first."});
     }

@@ -99,3 +99,28 @@ def test_a_filter_that_names_a_departed_firm_in_each_clause_is_refused(sets, mak
     for where in ({"$or": [{"a": 1, **FIRM}, {"firm": 43}]}, {"firm": {"$in": [42, 43]}}):
         assert c.update_many(where, update).matched_count == 5
     assert c.update_many({"$nor": [FIRM]}, update).matched_count == 5
+
+
+def test_an_empty_collection_of_the_target_gets_no_expiry(sets, make_mirror):
+    """KB1590"""
+    old, new = (each.client.shop for each in sets)
+    old.c.create_index("at", expireAfterSeconds=60)
+    new.create_collection("c")
+    assert "at_1" in fails(make_mirror(*sets, *WHERE), "check", *WHERE)
+
+
+@pytest.mark.parametrize("renamed", [False, True])
+def test_a_discard_adds_no_expiry(sets, make_mirror, renamed):
+    """KB1591"""
+    old, new = (each.client.shop for each in sets)
+    old.c.create_index(["firm", "_id"], unique=True)
+    mirror = make_mirror(*sets, *WHERE).start().following()
+    mirror.kill()
+    if renamed:
+        old.c.rename("archive")
+    old.c.create_index("at", expireAfterSeconds=60)
+    said = mirror.command("abort", "--discard").stdout
+    indexes = new.c.index_information()
+    assert "at_1" not in indexes
+    assert ("shop.c may not be unique" in said) == renamed
+    assert indexes["firm_1__id_1"].get("unique", False) != renamed

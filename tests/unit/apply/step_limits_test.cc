@@ -150,6 +150,17 @@ TEST_P(StepLimitsTest, SoDoPiecesWithADocumentPastTheLimit) {
   EXPECT_THAT(db_->Errors(kNs), IsEmpty());
 }
 
+TEST_P(StepLimitsTest, AWithdrawnWriteCostsNoIndex) {
+  std::vector<std::string> entries =
+      InPieces({Tagged(1, 1000, 10), Tagged(2, 2, 10, Repeated("\u0f71", 200'000))});
+  entries.back() =
+      effect::Encode({.body = effect::Writes{.collection = id(), .withdrawn = {1}, .pieces = 2}});
+  EXPECT_EQ(Apply(entries), 3);
+  EXPECT_THAT(WholeIndexes(), ElementsAre("title", "wide", "name"));
+  EXPECT_EQ(db_->Documents(kNs).size(), 1);
+  EXPECT_THAT(db_->Errors(kNs), IsEmpty());
+}
+
 // Each of these strings would keep ICU for many minutes, so the test's time limit caps the work.
 TEST_P(StepLimitsTest, NoStepOfARandomCostlyLogPassesTheCap) {
   std::mt19937 random(49);
