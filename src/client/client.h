@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <string>
 
@@ -59,8 +60,10 @@ class Client {
   bson::Document Write(std::string_view database, bson::View command, Statements statements);
   // The same, but `check` runs once the write holds its documents, and throws to undo it. So
   // whoever writes them after the check writes last. The error of one statement undoes them all.
-  bson::Document WriteIf(std::string_view database, bson::View command, Statements statements,
-                         const std::function<void()>& check);
+  // None if it was undone for its size or, with `may_shrink`, for what its size may have caused.
+  std::optional<bson::Document> WriteIf(std::string_view database, bson::View command,
+                                        Statements statements, bool may_shrink,
+                                        const std::function<void()>& check);
   // Goes on in the session with this UUID, and numbers its writes from after `last_write`.
   void JoinSession(std::string_view uuid, int64_t last_write);
   // `check` runs after each new connection is made, and before it is used. It throws to refuse it.

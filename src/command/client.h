@@ -49,9 +49,11 @@ class Client : public wire::Handler {
   Service& service() const { return service_; }
   wire::Connection& connection() const { return connection_; }
   std::shared_ptr<const WriteNumbers::Link> link() const { return link_; }
-  // When the connection opened, if the request in flight is the first after its login.
+  // When the connection opened, if the request in flight is the first, and follows its login at
+  // once. A pool's spare connection idles in between.
   std::optional<Clock::time_point> OpenedForRequest() const {
-    return used_ ? std::nullopt : std::optional(opened_);
+    const bool idled = Clock::now() > link_->answered_at.load() + WriteNumbers::kTogether;
+    return used_ || idled ? std::nullopt : std::optional(opened_);
   }
   ListingFence::Stamp last_reply() const { return last_reply_; }
   int32_t NextReplyId() { return static_cast<int32_t>(++replies_); }

@@ -319,10 +319,6 @@ void Documents::Send(Verb verb, std::span<const Version> versions, Refused refus
   }
   const auto [command, field] = kNames[static_cast<size_t>(verb)];
   const bson::Document reply = target_.link.WriteEach(command, ns_, {field, statements});
-  if (target_.link.guarded() && !reply["writeErrors"].missing() && versions.size() > 1) {
-    Send(verb, versions.first(versions.size() / 2), refused);
-    return Send(verb, versions.subspan(versions.size() / 2), refused);
-  }
   for (const auto& each :
        bson::Optional(reply, "writeErrors", bson::ToArray).value_or(bson::View())) {
     const bson::View error = ToDocument(each);

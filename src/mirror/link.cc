@@ -127,11 +127,51 @@ bson::Document Link::WriteEach(std::string_view verb, const Namespace& ns,
   if (mirrored) command.Add("bypassEmptyTsReplacement", true);
   AddPass(mirrored ? pass_ : "", command);
   in_doubt_ = true;
-  bson::Document reply = mirrored && guard_ ? WriteIf(ns.database, command.Finish(), statements,
-                                                      [this] { guard_(*this); })
-                                            : Write(ns.database, command.Finish(), statements);
+  bson::Document reply = mirrored && guard_
+                             ? WriteGuarded(ns.database, command.Finish(), statements)
+                             : Write(ns.database, command.Finish(), statements);
   in_doubt_ = false;
   return reply;
+}
+
+// One statement's error undoes a transaction, and so can its size. It is then halved.
+bson::Document Link::WriteGuarded(std::string_view database, bson::View command,
+                                  client::Statements statements) {
+  std::vector<size_t> starts = {0};
+  while (starts.back() < statements.documents.size())
+    starts.push_back(starts.back() + Load<uint32_t>(&statements.documents[starts.back()]));
+  int64_t count = 0;
+  std::vector<bson::Document> errors;
+  for (std::vector<std::pair<size_t, size_t>> left = {{0, starts.size() - 1}}; !left.empty();) {
+    const auto [first, end] = left.back();
+    left.pop_back();
+    const client::Statements part{
+        statements.field, statements.documents.substr(starts[first], starts[end] - starts[first])};
+    const bool several = end - first > 1;
+    std::optional<bson::Document> reply =
+        WriteIf(database, command, part, several, [this] { guard_(*this); });
+    if (several && (!reply || !(*reply)["writeErrors"].missing())) {
+      left.insert(left.end(), {{(first + end) / 2, end}, {first, (first + end) / 2}});
+      continue;
+    }
+    if (!reply) {  // No transaction can hold this document's index entries.
+      guard_(*this);
+      reply = Write(database, command, part);
+    }
+    count += ToInteger(Field(*reply, "n"));
+    for (const auto& each :
+         bson::Optional(*reply, "writeErrors", bson::ToArray).value_or(bson::View())) {
+      const bson::View error = ToDocument(each);
+      bson::Builder renumbered = Command("index", static_cast<int32_t>(first));
+      errors.push_back(renumbered.Add(Field(error, "code")).Add(Field(error, "errmsg")).Finish());
+    }
+  }
+  bson::Builder all = Command("ok", 1);
+  all.Add("n", count);
+  if (errors.empty()) return all.Finish();
+  all.OpenArray("writeErrors");
+  for (const bson::Document& error : errors) all.Push(error);
+  return all.Close().Finish();
 }
 
 bool Link::HasMatch(const Namespace& ns, bson::View filter) {

@@ -66,7 +66,6 @@ class Link : public client::Client {
   // For MongoDB, which has no passes. `guard` runs before each Change and each write to mirrored
   // data takes effect, and throws to stop it. See also late_changes.h.
   void GuardWrites(std::function<void(Link&)> guard) { guard_ = std::move(guard); }
-  // Then a statement's error undoes all of its WriteEach.
   bool guarded() const { return guard_ != nullptr; }
   // A change of the catalog. It waits for a majority. With `uuid`, MongoDB fails it unless the
   // collection is that one.
@@ -84,6 +83,8 @@ class Link : public client::Client {
   uint64_t CommittedTime();
 
  private:
+  bson::Document WriteGuarded(std::string_view database, bson::View command,
+                              client::Statements statements);
   void AddPass(std::string_view pass, bson::Builder& command) const;
 
   Set set_;

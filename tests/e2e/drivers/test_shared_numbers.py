@@ -87,6 +87,7 @@ def test_so_does_each_of_a_new_sessions_first_writes_which_skip_no_number(lone):
 
 
 @pytest.mark.parametrize("delay", ["the first still runs", "its login is slow"])
+@pytest.mark.timed  # The twin follows its login within 2 s.
 def test_and_a_twin_that_comes_seconds_later(make_set, delay):
     members, counter = make_set(3), Counter()
     member, write = members.leader(), counter.step(1)
@@ -99,17 +100,20 @@ def test_and_a_twin_that_comes_seconds_later(make_set, delay):
             one.command(write)
         wait_until(member.client.test.counters.find_one)
         time.sleep(2.5)
+        other.command({"saslContinue": 1})  # The last step of a login, whatever its outcome.
         assert other.command(write).get("code") == 117
     assert counter.value(member) == 1
 
 
-def test_a_pymongo_retry_after_a_silence_gets_its_reply(lone):
+@pytest.mark.parametrize("connection", ["new", "spare"])
+def test_a_pymongo_retry_after_a_silence_gets_its_reply(lone, connection):
     counter = Counter()
-    with connect_as("PyMongo|async", lone) as silent:
+    with connect_as("PyMongo|async", lone) as silent, connect_as("PyMongo|async", lone) as spare:
         reply = silent.command(counter.step(1))
         time.sleep(2.5)
-        with connect_as("PyMongo|async", lone) as other:
-            assert other.command(counter.step(1))["upserted"] == reply["upserted"]
+        with connect_as("PyMongo|async", lone) as new:
+            retried = (new if connection == "new" else spare).command(counter.step(1))
+        assert retried["upserted"] == reply["upserted"]
     assert counter.value(lone) == 1
 
 

@@ -2,6 +2,7 @@
 
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -9,7 +10,7 @@ from bson import decode_iter
 from harness import underway
 from mirror_tools import BODY_OFFSET, assert_equal, contents
 from mongodb import MongoSet
-from relay import relay
+from relay import relay, reply_to
 from write_blocks import fails, lift_by_hand, move, writers
 
 FIRM = {"firm": 42}
@@ -261,3 +262,47 @@ def test_a_way_backs_late_write_overwrites_none_of_live_mongodb(make_set, make_m
         back.exit_code()
     assert writes[0].result().modified_count == 1
     assert old.client.shop.c.find_one()["by"] == "application"
+
+
+def test_a_way_back_halves_a_batch_that_no_transaction_holds(make_set, make_mirror):
+    """KB1592"""
+    old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
+    move(make_mirror, old, new)
+    new.client.shop.c.insert_many({"pad": "x" * size} for size in [100] * 50 + [5000])
+
+    def answer(request, forward):
+        command = next(decode_iter(request[BODY_OFFSET:]))
+        if command.get("startTransaction") and "c" in command.values() and len(request) > 2000:
+            return reply_to(request, {"ok": 0, "code": 388, "errmsg": "it will not fit the cache"})
+        return forward(request)
+
+    with relay(old.members[0], answer) as address:
+        uris = (new.uri, f"mongodb://{address}/?directConnection=true")
+        back = make_mirror(new, old, uris=uris).start().following()
+        back.finish()
+    assert contents(old.client.shop) == contents(new.client.shop)
+
+
+def test_a_way_back_that_is_stopped_leaves_no_transaction_open(make_set, make_mirror):
+    """KB1593"""
+    old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
+    move(make_mirror, old, new)
+    armed, signalled = threading.Event(), threading.Event()
+
+    def answer(request, forward):
+        reply, command = forward(request), next(decode_iter(request[BODY_OFFSET:]))
+        if armed.is_set() and command.get("startTransaction") and not signalled.is_set():
+            back.process.terminate()
+            signalled.set()
+            time.sleep(1)
+        return reply
+
+    with relay(old.members[0], answer) as address:
+        uris = (new.uri, f"mongodb://{address}/?directConnection=true")
+        back = make_mirror(new, old, uris=uris).start().following()
+        armed.set()
+        new.client.shop.c.update_one({}, {"$set": {"n": 1}})
+        assert back.exit_code() == 0
+    assert old.client.admin.command("serverStatus")["transactions"]["currentOpen"] == 0
