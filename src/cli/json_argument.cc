@@ -52,6 +52,13 @@ void CheckValue(bson::Value value) {
   }
 }
 
+// Only an `enum` takes any value. A property of that name has a schema, which is no array.
+void CheckSchema(bson::Value schema) {
+  for (const auto& [name, inner] : Inside(schema)) {
+    name == "enum" && inner.is(Type::kArray) ? CheckValue(inner) : CheckSchema(inner);
+  }
+}
+
 // What a field is to match. Under $elemMatch and $pull, that may be a filter.
 void CheckCondition(bson::Value condition);
 
@@ -59,6 +66,8 @@ void CheckFilter(bson::Value filter) {
   for (const auto& [name, value] : Inside(filter)) {
     if (IsLogical(name)) {
       for (const bson::Element& branch : Inside(value)) CheckFilter(branch.value);
+    } else if (name == "$jsonSchema") {
+      CheckSchema(value);
     } else if (!IsOperator(name)) {
       CheckCondition(value);
     }

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstdio>
 #include <exception>
+#include <iostream>
 #include <ranges>
 
 #include "cli/commands.h"
@@ -130,7 +131,7 @@ int main(int argc, char** argv) {
     if (json) PrintJsonFailure(underway::Code::kInvalidOptions, error.what());
     return kExitUsage;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "underway: {}\n", Printable(WithoutPassword(error.what())));
+    std::cerr << "underway: " + Printable(WithoutPassword(error.what())) + '\n';
     return kExitFailure;
   }
 }

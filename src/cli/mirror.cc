@@ -1,5 +1,6 @@
 // `underway mirror`.
 #include <CLI/CLI.hpp>
+#include <iostream>
 #include <thread>
 
 #include "cli/commands.h"
@@ -160,7 +161,7 @@ struct RunMirror : Check {
     Link source(Source(), stop.get_token()), target(Target(), stop.get_token());
     const Plan plan = MakePlan(source, target, options, /*thorough=*/false);
     ProgressDisplay display;
-    if (plan.kind != Plan::Kind::kFinished) fmt::print(stderr, "{}\n", Describe(plan));
+    if (plan.kind != Plan::Kind::kFinished) std::cerr << Describe(plan) + '\n';
     if (!plan.obstacles.empty())
       Fail(Code::kOperationFailed, "nothing was copied, because of these obstacles");
     const auto say = [&](std::string_view text) { display.Say(text); };

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdio>
+#include <iostream>
 
 #include "bson/fields.h"
 #include "bson/json.h"
@@ -175,7 +176,7 @@ void ProgressDisplay::Show(const std::vector<Line>& lines) {
       out += "  " + texts[i] + "\n";
     }
   }
-  fmt::print(stderr, "{}", out);
+  std::cerr << out;  // Unlike fmt::print, it does not throw: the work matters more than its report.
 }
 
 void ProgressDisplay::ShowJob(int64_t id, const client::SetJobs& members) {
@@ -191,7 +192,7 @@ void ProgressDisplay::ShowJob(int64_t id, const client::SetJobs& members) {
 void ProgressDisplay::Say(std::string_view text) {
   const std::lock_guard lock(mutex_);
   drawn_ = 0;
-  fmt::print(stderr, "{}\n", Printable(text));
+  std::cerr << Printable(text) + '\n';
 }
 
 }  // namespace underway::cli

@@ -69,6 +69,24 @@ bson::Document Presentable(bson::View job, bool with_duplicates) {
   return out.Finish();
 }
 
+// The status answers through any outage, so also to a user who may have been dropped.
+bool MayHaveBeenDropped(Call& call) {
+  return call.service().options().require_login && call.user() != nullptr &&
+         call.service().users().IsStale(call.started()) &&
+         auth::User::Id(call.user()->database, call.user()->name) != member::Users::kKeyHolder;
+}
+
+// An error's code and details follow it, and end the entry.
+bson::Document WithoutStoredValues(bson::View job) {
+  bson::Builder out;
+  for (const bson::Element& field : job) {
+    if (field.name == "error") break;
+    out.Add(field);
+  }
+  out.Add("error", "the reason is withheld until a leader confirms this member's users");
+  return out.Add("code", job["code"]).Finish();
+}
+
 // A statement has no record while it searches or waits. Its request ends only once the record is
 // applied, so a listing that takes these first misses none.
 void AddOpenRequests(Call& call) {
@@ -114,10 +132,11 @@ void AddListing(Call& call, Listing listing) {
     const auth::Level needed = job["error"].missing() ? auth::Level::kMonitor : auth::Level::kRead;
     return !call.Allows(needed, DatabaseOf(ToString(Field(job, "ns"))));
   });
+  const bool withhold = MayHaveBeenDropped(call);
   size_t bytes = 0;
   for (auto job = jobs.rbegin(); job != jobs.rend(); ++job) {
     if ((*job)["error"].missing()) continue;
-    *job = Presentable(*job, bytes < kMaxDetailedBytes);
+    *job = withhold ? WithoutStoredValues(*job) : Presentable(*job, bytes < kMaxDetailedBytes);
     bytes += job->bytes().size();
   }
   call.reply().OpenArray("jobs");

@@ -18,6 +18,10 @@ INVOICE = {"_id": 1, "vat": Decimal128("0.16"), "number": "ac"}
         ["delete", "[]"],
         ["delete", '{"vat": {"$ne": {"$numberdecimal": "0.16"}}}'],
         ["delete", '{"$or": [{"vat": {"$not": {"$in": [{"$decimal": "0.16"}]}}}]}'],
+        [
+            "delete",
+            '{"$nor": [{"$jsonSchema": {"properties": {"_id": {"enum": [{"$int": "1"}]}}}}]}',
+        ],
         ["update", "{}", '{"$set": {"vat": {"rate": {"$numberdecimal": "0.19"}}}}'],
         ["update", "{}", '{"$addToSet": {"ids": {"$each": [{"$objectId": "0"}]}}}'],
         ["delete", '{"_id": {"$gte": 18446744073709551617}}'],
@@ -37,6 +41,29 @@ def test_operators_that_look_like_extended_json_stay_operators(shared_set, db):
     matching = '{"number": {"$regex": "^a", "$ne": "ac"}, "_id": {"$type": 16}}'
     underway("delete", db.c.full_name, matching, "--uri", shared_set.uri)
     assert list(db.c.find()) == [INVOICE]
+
+
+def test_a_schema_with_types_and_a_property_named_enum_passes(shared_set, db):
+    """KB1565"""
+    db.c.insert_many([INVOICE, {"_id": 2}])
+    properties = {"_id": {"enum": [{"$numberInt": "2"}]}, "enum": {"properties": {"$a": {}}}}
+    matching = json.dumps({"$jsonSchema": {"properties": properties}})
+    underway("delete", db.c.full_name, matching, "--uri", shared_set.uri)
+    assert list(db.c.find()) == [INVOICE]
+
+
+def test_a_full_standard_error_changes_no_outcome(shared_set, db, tmp_path):
+    """KB1566"""
+    db.c.insert_one(INVOICE)
+
+    def exit_code(*arguments):
+        with open("/dev/full", "w") as full:
+            line = [BINARY, *arguments, "--uri", shared_set.uri]
+            return subprocess.run(line, stderr=full, timeout=TIMEOUT).returncode
+
+    assert exit_code("backup", tmp_path / "backup") == 0
+    assert exit_code("delete", db.c.full_name, '{"$unknown": 1}') == 1
+    assert exit_code("delete", db.c.full_name, "[]") == 2
 
 
 def test_conditions_on_elements_and_references_pass(shared_set, db):

@@ -40,6 +40,29 @@ def test_a_member_that_starts_without_a_leader_admits_only_operators(make_set, t
     assert "NO LEADER" in underway("status", "--uri", root_uri(members), check=False).stdout
 
 
+def test_a_member_without_a_leader_withholds_the_errors_of_jobs(make_set, tmp_path):
+    """KB1564"""
+    members = make_locked_set(make_set, tmp_path, 3)
+    members.client.shop.c.insert_many([{"iban": "SECRET"}, {"iban": "SECRET"}])
+    with refused(11000):
+        members.client.shop.c.create_index("iban", unique=True)
+    late = members.followers()[0]
+
+    def jobs():
+        with late.new_client() as client:
+            return client.admin.command("listJobs", all=True)["jobs"]
+
+    wait_until(lambda: "SECRET" in str(jobs()), "the build's error")
+    late.stop()
+    members.kill_all()
+    late.start()
+    [job] = wait_until(jobs, "the status")
+    assert (job["phase"], job["code"]) == ("aborted", 11000)
+    assert "SECRET" not in str(job) and "duplicates" not in job
+    members.start()
+    wait_until(lambda: "SECRET" in str(jobs()), "a leader to confirm the users")
+
+
 def test_a_member_that_has_long_had_no_leader_is_read_only_with_the_key(make_set, tmp_path):
     """KB1201"""
     members = make_locked_set(make_set, tmp_path, 3)
