@@ -19,3 +19,5 @@ network error.
 **What else was weighed.** Closing the idle connection alone is not enough: PyMongo looks at a socket only after it has idled for a second,
 and a transaction that fails in the driver counts as use. Closing every such connection at any request would fail operators' commands on
 direct connections.
+
+**Expected failure.** `test_a_session_works_on_a_connection_from_before_its_member_served` in `tests/known/test_drivers.py` shows what is left.

@@ -25,3 +25,5 @@ stopped the member, at each start.
 **Test.** `tests/e2e/disks/test_flush_without_reserve.py`.
 
 **Left.** A file system that reports the lack only at a sync has lost the bytes, and the member exits. So does one that cannot write a manifest as it opens the store.
+
+**Expected failure.** `test_it_waits_for_room` in `tests/known/test_start_on_a_full_disk.py` shows what is left.

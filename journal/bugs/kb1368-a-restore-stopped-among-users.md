@@ -13,3 +13,5 @@ whole or not at all. A set with an older member keeps the ordered entries, which
 
 **Test.** `test_a_restore_that_changes_its_own_user_changes_all` in `tests/e2e/security/test_dumped_users.py`.
 `test_no_snapshot_has_a_part_of_a_restores_users` there, and `UsersChangeTogetherOrNotAtAll`, show the single step.
+
+**Expected failure.** `test_a_failover_leaves_all_of_a_restores_users_or_none` in `tests/known/test_beside_0_6_0.py` shows what is left.

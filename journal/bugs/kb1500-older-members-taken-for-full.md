@@ -11,3 +11,5 @@
 **Test.** `AdmissionTest.AFullLeaderDoesNotTakeOlderMembersWithRoomForFull`.
 
 **Cost.** During an upgrade, a full leader still refuses a larger write.
+
+**Expected failure.** `test_a_full_leader_takes_a_large_write_that_both_followers_have_room_for` in `tests/known/test_beside_0_6_0.py` shows what is left.

@@ -14,3 +14,5 @@ clock could put them years ahead. Moving at the normal pace lost too, since it n
 
 **Not covered.** Expiry cannot be undone, so it still waits for a majority's clocks. A slow clock that is not behind the last stamp cannot be told from a right one, and
 stamps follow it. In a set of two, one clock is no minority.
+
+**Expected failure.** `test_documents_expire_beside_a_slow_clock_and_a_dead_member` in `tests/known/test_wrong_clocks.py` shows what is left.

@@ -48,6 +48,17 @@ const cases = {
     await Promise.race([notes.insertOne({ text: "x".repeat(16_000_000) }), thaw()]);
   },
 
+  async watch() {
+    const client = await MongoClient.connect(uri);
+    const notes = client.db("shop").collection("notes");
+    const stream = notes.watch();
+    await notes.insertOne({ _id: "first" });
+    const early = await stream.tryNext();
+    await notes.insertOne({ _id: "second" });
+    const event = early ?? (await stream.next());
+    if (event.documentKey._id !== "first") throw new Error("the stream missed a write");
+  },
+
   async report() {
     const client = await MongoClient.connect(uri);
     const notes = client.db("shop").collection("notes");

@@ -109,6 +109,11 @@ def test_a_large_node_write_outlasts_a_freeze(make_set):
     assert run("node", HERE / "driver_faults.js", "freeze", members.uri, pid) == "succeeded"
 
 
+@known_bug("KB1200", "the Node.js watch() returns before its stream is open")
+def test_a_node_stream_has_the_write_that_follows_watch(make_set):
+    assert run("node", HERE / "driver_faults.js", "watch", make_set(1).uri) == "succeeded"
+
+
 NO_SNAPSHOT = known_bug("KB443", "a Node.js client with a read concern asks for no snapshot")
 
 

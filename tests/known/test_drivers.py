@@ -2,6 +2,7 @@
 
 import functools
 import ssl
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pymongo
@@ -10,6 +11,7 @@ from harness import wait_until
 from known_bugs import known_bug
 from locked_set import make_locked_set
 from pymongo import InsertOne, UpdateOne
+from pymongo.errors import ConfigurationError
 from pymongo.monitoring import CommandListener, ConnectionPoolListener
 
 
@@ -108,3 +110,35 @@ def test_a_write_over_tls_is_retried_after_the_leaders_death(make_set, tmp_path)
         notes.insert_one({})
     except pymongo.errors.AutoReconnect as error:
         raise AssertionError(error) from error
+
+
+@ON_4_18
+@known_bug("KB11", "PyMongo keeps a connection without sessions until its monitor looks again")
+def test_a_session_works_on_a_connection_from_before_its_member_served(make_set):
+    members = make_set(3, start=False)
+    early = members.members[0]
+    early.start()
+    client = early.new_client(serverMonitoringMode="poll", heartbeatFrequencyMS=600_000)
+    client.admin.command("ping")
+    members.start()
+    with client.start_session() as session:
+        try:
+            result = client.admin.command("ping", session=session)["ok"]
+        except ConfigurationError as error:
+            result = str(error)
+    assert result == 1
+
+
+@ON_4_18
+@known_bug("KB1210", "PyMongo waits for a stream's dead member, though it knows the new leader")
+def test_a_stream_resumes_at_once_if_its_member_died_between_two_batches(make_set):
+    members, patience = make_set(3), 5
+    client = members.new_client(serverSelectionTimeoutMS=patience * 1000)
+    stream = wait_until(client.shop.notes.watch, "the stream to open")
+    [member] = [member for member in members.members if member.port == client.primary[1]]
+    member.kill()
+    wait_until(lambda: client.primary not in (None, ("127.0.0.1", member.port)), "a new leader")
+    members.client.shop.notes.insert_one({})
+    began = time.monotonic()
+    next(stream)
+    assert time.monotonic() - began < patience
