@@ -23,6 +23,7 @@ namespace {
 
 using store::Step;
 
+constexpr std::chrono::milliseconds kLeastWeighingRest{500};
 // A step ends once its entries reach this size, so that memtables and jobs get their turn.
 constexpr size_t kStepBytes = 4 << 20;
 // The check between steps leaves room for a step of this size.
@@ -311,6 +312,7 @@ struct Applier::State {
   StepWriter writer;
   const HasRoom* has_room = nullptr;  // Of the call at hand.
   uint64_t wanted_bytes = 0;          // By the next entry, which found no room.
+  Deadline weigh_again_at;
   Position applied = 0;
   History history;  // Of the entries since then.
   Position in_hand = 0;
@@ -346,8 +348,10 @@ size_t Applier::Apply(std::span<const Committed> entries, const HasRoom& has_roo
   s.leftovers.Observe();  // The store may have been installed anew.
   store::FinishedIndexes& finished = s.store.finished_indexes();
   const Position first = s.applied = s.store.Current()->position();
-  if (s.wanted_bytes != 0 && !has_room(s.wanted_bytes)) return 0;
+  // The entry may come to need less, as when a job discards its copy for it.
+  if (s.wanted_bytes != 0 && Clock::now() < s.weigh_again_at && !has_room(s.wanted_bytes)) return 0;
   s.wanted_bytes = 0;
+  const Clock::time_point began = Clock::now();
   s.has_room = &has_room;
   s.stamp_in_hand = s.stored_stamp;
   try {
@@ -364,6 +368,8 @@ size_t Applier::Apply(std::span<const Committed> entries, const HasRoom& has_roo
     s.FinishRun(position);
   } catch (const State::NoRoom& lack) {
     s.wanted_bytes = lack.bytes;
+    const Clock::time_point now = Clock::now();
+    s.weigh_again_at = now + kLeastWeighingRest + 2 * (now - began);
     s.ClearRun();
   }
   const size_t count = s.applied.number() - first.number();

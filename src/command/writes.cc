@@ -468,9 +468,11 @@ void AwaitMembers(Call& call, Deadline give_up) {
 void ChangeCatalog(Call& call, catalog::Change change, AfterChange next,
                    write::Precondition precondition) {
   call.set_may_have_effect(true);  // The change goes on if the wait is abandoned.
-  auto check = [rights = CallerKeepsRights(call), change,
-                pass = std::string(PassOf(call.request())),
+  auto check = [rights = CallerKeepsRights(call), change, self = call.shared_from_this(),
+                judged = std::make_shared<bool>(false), pass = std::string(PassOf(call.request())),
                 precondition = std::move(precondition)](const catalog::Catalog& catalog) {
+    // Later changes pass one that is held back, so that one must not outlast its request.
+    if (std::exchange(*judged, true)) self->op().Check();
     if (rights) rights(catalog);
     write::CheckBlocks(catalog, change, pass);
     if (precondition) precondition(catalog);

@@ -16,6 +16,7 @@ bool LongWrites::AreRunning(Link& source) {
         {"command.createIndexes": {"$exists": true}},
         {"active": true, "client": {"$exists": true}, "transaction": {"$exists": false}, "$or": [
           {"op": {"$in": ["insert", "update", "remove"]}},
+          {"command.out": {"$exists": true}, "command.out.inline": {"$exists": false}},
           {"command.pipeline.$merge": {"$exists": true}},
           {"command.pipeline.$out": {"$exists": true}},
           {"cursor.originatingCommand.pipeline.$merge": {"$exists": true}},

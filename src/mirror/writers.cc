@@ -54,6 +54,9 @@ bool IsConnectedUnderLogin(Link& source) {
   bson::Builder own = Command("aggregate", 1);
   own.Add("cursor", bson::View()).OpenArray("pipeline");
   own.PushOpen().Open("$currentOp").Add("idleConnections", true).Close().Close();
+  // A set that does not enforce logins lists everybody's.
+  own.PushOpen().Open("$match").Add("effectiveUsers.user", source.topology()->uri().user);
+  own.Close().Close();
   bool found = false;
   source.ForEach("admin", own.Close().Finish(), [&](bson::View client) {
     const std::string_view name = bson::Optional(client, "appName", bson::ToString).value_or("");

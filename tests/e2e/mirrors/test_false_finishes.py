@@ -162,3 +162,33 @@ def test_an_application_that_shares_the_mirrors_login_needs_consent(
     source.client.shop.c.insert_one({})
     mirror.command("finish", "--accept", "unblocked-users")
     assert_equal(mirror)
+
+
+def test_finish_waits_for_a_map_reduce_that_writes(make_set, make_mirror):
+    """KB1596"""
+    source, target = make_set(1, kind=MongoSet), make_set(1, name="new")
+    shop = source.client.shop
+    shop.c.insert_many({"_id": n} for n in range(600))
+    mirror = make_mirror(source, target).start().following()
+    steps = {
+        "map": "function() { emit(this._id, 1); }",
+        "reduce": "function(key, values) { return 1; }",
+        "finalize": "function(key, value) { sleep(10); return 'x'.repeat(100000); }",
+    }
+    with ThreadPoolExecutor() as pool:
+        work = pool.submit(shop.command, "mapReduce", "c", out={"merge": "totals"}, **steps)
+        wait_until(shop.totals.find_one, "the first results")
+        mirror.finish()
+        work.result()
+    assert target.client.shop.totals.count_documents({}) == 600
+
+
+def test_other_users_connections_are_no_obstacle_where_logins_are_optional(
+    make_set, make_mirror, tmp_path
+):
+    """KB1597"""
+    flags = ["--keyFile", key_flags(tmp_path / "key")[1], "--transitionToAuth"]
+    source, target = make_set(1, flags, kind=MongoSet), make_set(1, name="new")
+    source.client.admin.command("createUser", "ops", pwd="secret", roles=["root"])
+    uris = (source.uri.replace("://", "://ops:secret@"), target.uri)
+    make_mirror(source, target, uris=uris).command("check")

@@ -114,6 +114,18 @@ TEST_P(StepLimitsTest, AStepAsksForItsBytesAndWaitsWithoutThem) {
   EXPECT_THAT(db_->Errors(kNs), IsEmpty());
 }
 
+TEST_P(StepLimitsTest, AnEntryThatWaitsIsWeighedAgain) {
+  const std::string entry = effect::Encode({.body = Inserts({Tagged(1, 1000, 2000)})});
+  EXPECT_EQ(Apply({&entry, 1}, kMiB), 0);
+  const store::Prefix wide = db_->Current()->Find(kNs)->ReadyIndexes()[1].prefix;
+  db_->store().Run([&](store::Step& step) { step.AbandonIndex(wide); });
+  const Deadline give_up = Clock::now() + std::chrono::seconds(30);
+  while (Apply({&entry, 1}, kMiB) == 0 && Clock::now() < give_up) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_EQ(db_->Documents(kNs).size(), 1);
+}
+
 TEST_P(StepLimitsTest, ACommitOfPiecesAsksForItsIndexEntriesToo) {
   const std::vector<std::string> entries = InPieces({Tagged(1, 500, 2000), Tagged(2, 500, 2000)});
   for (const bool restarts : {false, true}) {
