@@ -34,7 +34,7 @@ def test_a_failover_leaves_all_of_a_restores_users_or_none(make_set, release_0_6
     members = make_set(3, start=False)
     members.members[2].binary = release_0_6_0
     members.start()
-    for attempt in range(5):  # A kill can come too late.
+    for attempt in range(20):  # A kill can come too late.
         assert users_after_a_failover_in_their_restore(members, f"shop{attempt}") in (0, USERS)
 
 

@@ -9,8 +9,8 @@ import pymongo
 import pytest
 from harness import TIMEOUT, wait_until
 from pymongo.errors import ExecutionTimeout
-from raw_wire import Raw, message
 from refusals import refused
+from statement_tools import load, slow_one
 
 DOCUMENTS = 30_000
 
@@ -47,11 +47,10 @@ def test_an_update_of_many_ends_and_fails_no_change(db, change):
     assert db.c.count_documents({"n": 200}) == DOCUMENTS
 
 
-def test_a_held_change_that_has_timed_out_does_not_follow_a_drop(shared_set, db):
+@pytest.mark.timed
+def test_a_held_change_that_has_timed_out_does_not_follow_a_drop(db):
     """KB1584"""
-    db.c.insert_many({"_id": n} for n in range(3000))
-    steps = {"$range": [0, {"$add": [100_000, "$_id"]}]}
-    slow = {"$expr": {"$lt": [{"$size": {"$map": {"input": steps, "in": "$$this"}}}, 0]}}
+    slow = {"$expr": {"$lt": [slow_one(load(db.c), seconds=4), 0]}}
     numbers = itertools.count()
 
     def is_held_back():
@@ -60,14 +59,14 @@ def test_a_held_change_that_has_timed_out_does_not_follow_a_drop(shared_set, db)
         except ExecutionTimeout:
             return True
 
-    update = {"q": slow, "u": {"$set": {"x": 1}}, "multi": True}
-    with Raw(shared_set.leader()) as connection:  # Its closing ends the statement.
-        connection.send(message({"update": "c", "updates": [update], "$db": db.name}))
+    with ThreadPoolExecutor() as pool:
+        statement = pool.submit(db.c.update_many, slow, {"$set": {"x": 1}})
         wait_until(is_held_back, "the hold", interval=0.25)
         with pytest.raises(ExecutionTimeout):
             db.command(
                 "createIndexes", "c", indexes=[{"key": {"k": 1}, "name": "k"}], maxTimeMS=500
             )
         db.c.drop()
+        statement.exception()
     time.sleep(1)
     assert db.list_collection_names() == []
