@@ -10,3 +10,9 @@
 [The design note](../design/limits-and-traffic.md) has the other options.
 
 **Tests.** `AVerdictsLimitCoversOnlyTheKeysOfItsStart` and `test_outpaced_jobs.py`.
+
+**What remains is open.** Keys that were inserted during the verdict are searched without the limit, even once the inserts have stopped. An independent, model-run review found the argument for that
+unsound: it covers only inserts that go on outrunning the limit. After they stop, both the limit and the end can be kept.
+
+**Left to try.** Charge every key while the remaining work shrinks, and pass the limit only while it grows.
+`test_a_verdict_keeps_to_its_limit_after_a_burst_of_inserts` in `tests/known/test_jobs.py` keeps the case.

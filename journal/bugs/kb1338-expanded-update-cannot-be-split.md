@@ -6,7 +6,7 @@
 
 **Cause.** The leader logs a description only if it fits in one field of an event. Its estimate left out `disambiguatedPaths`, and was too low for removals and truncations.
 
-**Fix.** A second sum bounds the size in an expanded event, and past 16 MiB the update is logged as a `replace`. The first sum still chooses between parts and
+**Fix.** A second sum bounds the size in an expanded event, and past 16 MiB the update is logged as a `replace`. The test's update does not come to that: it arrives as an `update` of the whole of `by`. The first sum still chooses between parts and
 whole values, so other events are as they were. An entry that 0.6.0 logged holds no whole document, and still fails openly.
 
 **Test.** `test_an_update_of_very_many_fields_reaches_a_stream`.

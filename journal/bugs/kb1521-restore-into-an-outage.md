@@ -17,6 +17,12 @@ in doubt if a setback ends within 5 s after the time, or within the outage that 
 **Just after clocks are put right.** A lower reading of another member's clock is believed only after 2 s, since its message may have been delayed. Meanwhile the set's time was a second
 ahead, and passed for exact. Such entries are now marked late. `MajorityClock.TheTimeIsInDoubtUntilClocksThatWentBackAreBelieved` shows that.
 
-**No fix exists** if clocks that are ahead are put right during an outage that outlasts their error. In one history the clock is 10 s ahead for a write, and is put right while the set is
+**It is still open** if clocks that are ahead are put right during an outage that outlasts their error. The argument that no fix exists ran as follows.
+In one history the clock is 10 s ahead for a write, and is put right while the set is
 down for 11 s. In another, a paused virtual machine resumes after 10 s with a right clock, takes the write and is down for 1 s. Their logs and their clocks from then on are the same, and the
 write is before the time in one and after it in the other. `tests/known/test_unseen_setback.py` keeps the case.
+
+**That argument is not sound,** as an independent, model-run review showed. P11 lets a restore fail, so two equal logs only show that both must be refused. Nor are the histories equal for the archiver,
+which in the test has a right clock and gets an entry that is stamped 10 s ahead.
+
+**Left to try.** Record that difference, and refuse the times that it spans. Only an archiver that was away, or has the same wrong clock, would remain.

@@ -9,6 +9,6 @@
 **Fix.** `wire::Skimmer` reads them from the message's bytes, whatever else is wrong with it, and the failure aborts the transaction as any
 other does.
 
-**Test.** `tests/e2e/test_transaction_life.py`: `test_a_command_that_does_not_parse_aborts_it`; `Skimmer.*`.
+**Test.** `tests/e2e/transactions/test_transaction_life.py`: `test_a_command_that_does_not_parse_aborts_it`; `Skimmer.*`.
 
 **Cost.** None for a request that parses.

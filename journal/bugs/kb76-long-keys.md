@@ -86,3 +86,9 @@ These were weighed by reading the code, and not built.
 | Drop the index | It is the user's, and may be unique |
 
 A bound needs a format with long keys outside RocksDB.
+
+## Indexes that are created one at a time: still open
+
+An independent, model-run review found that the test of the refusal measures a start with one index, where the expected failure had six. Created singly, four are accepted, and the next
+start peaks at 653 to 655 MiB against the limit of 300 MiB. So the bug is not confined to what earlier releases built. A smaller share, or fewer copies of each key, is left to try.
+`tests/known/test_long_keys.py` keeps the case.

@@ -1,9 +1,11 @@
-"""The pause of mirrors."""
+"""The pause of mirrors, and what they check and copy."""
 
 import threading
 
 from known_bugs import known_bug
 from mirror_tools import watched_mirror
+from replica_tools import running_out
+from write_blocks import move
 
 
 @known_bug("KB1090", "views have no events, so the pause lists every database")
@@ -43,3 +45,26 @@ def test_a_large_collection_that_is_always_replaced_holds_up_no_finish(make_set,
         replace()
         mirror.finish()
     assert not all(rounds)  # The pause has stopped that program.
+
+
+@known_bug("KB1598", "a $out that began before the block is not left out with its destination")
+def test_a_way_back_leaves_out_a_running_out_onto_the_new_sets_own(make_set, make_mirror):
+    old, new = make_set(1, name="old"), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
+    new.client.shop.never.insert_one({})
+    move(make_mirror, old, new)
+    running_out(new.client.shop)
+    make_mirror(new, old).start().following()
+    assert old.client.shop.list_collection_names() == ["c"]
+
+
+@known_bug("KB1599", "check overlooks an empty collection's equal index under another name")
+def test_a_firms_move_that_passes_its_check_finishes(make_set, make_mirror):
+    old, new = make_set(1, name="old"), make_set(1, name="new")
+    old.client.shop.c.create_index("k", unique=True)
+    old.client.shop.c.insert_one({"firm": 42, "k": 1})
+    new.client.shop.c.create_index("k", unique=True, name="other")
+    where = ("--where", '{"firm": 42}')
+    mirror = make_mirror(old, new, *where)
+    if mirror.command("check", *where, check=False).returncode == 0:
+        mirror.start().following().finish()

@@ -4,7 +4,7 @@ import json
 
 import pytest
 from harness import underway, wait_until
-from job_tools import BY_FIRM, Invoices
+from job_tools import BY_FIRM, Invoices, Job
 from relay import relay
 from replica_tools import reconfigure, unfinished_output
 
@@ -25,6 +25,10 @@ def test_a_replacement_that_says_done_has_built_the_index(make_set, votes):
     replace = ["index", "replace", "shop.invoices", "by_firm", "--no-wait", "--json"]
     [job] = json.loads(underway(*replace, "--uri", members.uri).stdout)["jobs"]
     assert job["id"] != first.id
+    first.limit(0)
+    Job(members, job["id"]).await_end()
+    stats = invoices.collection.aggregate([{"$indexStats": {}}])
+    assert [each["jobId"] for each in stats if each["name"] == "by_firm"] == [job["id"]]
 
 
 def test_a_fleet_continues_a_replacement_as_it_advises(make_set, tmp_path):

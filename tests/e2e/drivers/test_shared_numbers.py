@@ -100,7 +100,8 @@ def test_and_a_twin_that_comes_seconds_later(make_set, delay):
             one.command(write)
         wait_until(member.client.test.counters.find_one)
         time.sleep(2.5)
-        other.command({"saslContinue": 1})  # The last step of a login, whatever its outcome.
+        if delay == "its login is slow":
+            other.command({"saslContinue": 1})  # The last step of a login, whatever its outcome.
         assert other.command(write).get("code") == 117
     assert counter.value(member) == 1
 

@@ -49,6 +49,25 @@ def check_writes(invoices):
     assert invoices.index_names(invoices.set.leader()) == set()
 
 
+@pytest.mark.timed
+def test_inserts_go_on_if_the_leader_dies_before_a_late_member_returns(make_set):
+    members = make_set(3)
+    leader, late, passive = members.members
+    wait_until(lambda: place(members, {passive: {"priority": 0}}), "the priority")
+    invoices = Invoices(members, count=2000)
+    members.wait_until_caught_up()
+    late.kill()
+    job = wait_until(lambda: invoices.build(BY_SERIAL), "the build to begin")
+    for member in (leader, passive):
+        job.await_phase(member, "done")
+    job.limit(1)  # The late member's build lasts, as a large one would.
+    leader.kill()
+    late.start()
+    wait_until(late.jobs, "the late member to learn of the build")
+    collection = members.new_client(timeoutMS=1000).shop.invoices
+    wait_until(lambda: collection.insert_one({"serial": "new"}), "an insert", timeout=10)
+
+
 def test_inserts_go_on_if_only_a_member_with_priority_0_has_the_index(borrowing):
     invoices, job, _ = borrowing
     check_writes(invoices)

@@ -143,6 +143,7 @@ def test_a_leader_whose_tables_cannot_be_synced_does_not_hold_up_a_verdict(make_
     disk.heal()
 
 
+@pytest.mark.timed
 def test_a_leader_that_lacks_a_unique_index_accepts_no_duplicate(make_set):
     members = make_set(3)
     invoices = Invoices(members)
@@ -157,7 +158,9 @@ def test_a_leader_that_lacks_a_unique_index_accepts_no_duplicate(make_set):
             return True
 
         wait_until(refused, "the duplicate to be refused")
-        wait_until(lambda: members.leader() is not slow, "a member with the index to lead")
+        wait_until(
+            lambda: members.leader() is not slow, "a member with the index to lead", timeout=10
+        )
     assert invoices.index_names(slow) == set()
     job.await_end()
     invoices.check(BY_SERIAL)

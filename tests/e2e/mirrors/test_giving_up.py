@@ -264,6 +264,24 @@ def test_a_way_backs_late_write_overwrites_none_of_live_mongodb(make_set, make_m
     assert old.client.shop.c.find_one()["by"] == "application"
 
 
+def test_a_way_backs_late_delete_leaves_live_mongodb_alone(make_set, make_mirror):
+    old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
+    move(make_mirror, old, new)
+
+    def answer(request, forward):
+        if next(decode_iter(request[BODY_OFFSET:])).get("delete") == "c":
+            lift_by_hand(old)
+        return forward(request)
+
+    with relay(old.members[0], answer) as address:
+        uris = (new.uri, f"mongodb://{address}/?directConnection=true")
+        back = make_mirror(new, old, uris=uris).start().following()
+        new.client.shop.c.delete_one({})
+        back.exit_code()
+    assert old.client.shop.c.find_one()
+
+
 def test_a_way_back_halves_a_batch_that_no_transaction_holds(make_set, make_mirror):
     """KB1592"""
     old, new = make_set(1, kind=MongoSet), make_set(1, name="new")

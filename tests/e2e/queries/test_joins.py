@@ -52,7 +52,7 @@ def test_a_join_with_a_small_view_writes_little(make_set, indexed):
     if indexed:
         db.payouts.create_index("invoices")
     db.command("create", "unsent", viewOn="payouts", pipeline=[{"$match": {"sent": None}}])
-    db.invoices.insert_many({"_id": n} for n in range(200))
+    db.invoices.insert_many({"_id": n} for n in range(1000))
 
     def written_mib():
         return int(Path(f"/proc/{members.members[0].process.pid}/io").read_text().split()[3]) >> 20
@@ -61,5 +61,5 @@ def test_a_join_with_a_small_view_writes_little(make_set, indexed):
     join = {"from": "unsent", "localField": "_id", "foreignField": "invoices", "as": "in"}
     first = {"$first": {"$first": "$in.invoices"}}
     found = db.invoices.aggregate([{"$lookup": join}, {"$project": {"first": first}}])
-    assert list(found) == [{"_id": n, "first": n % 20} for n in range(200)]
+    assert list(found) == [{"_id": n, "first": n % 20} for n in range(1000)]
     assert written_mib() - before < 100

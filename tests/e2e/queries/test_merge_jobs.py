@@ -24,6 +24,7 @@ def test_the_next_leader_merges_each_of_the_same_results_once(make_set, end):
         db.c.delete_many({})
         getattr(members.leader(), end)()
         assert isinstance(call.exception(), PyMongoError)
+        assert not call.exception().has_error_label("NoWritesPerformed")
     members.leader()
     control(db, job, "limit", docsPerSecond=0)
     ended = await_end(db)
@@ -77,6 +78,7 @@ def test_an_operator_stops_it_with_a_count(db, how):
         else:
             control(db, job, "abort")
         reply = call.exception().details
+        assert not call.exception().has_error_label("NoWritesPerformed")
     assert (reply["code"], "writeConcernError" in reply) == (11601, True)
     assert counts(db.t) == {1: reply["nModified"]}
     assert await_end(db)["phase"] == "aborted"
@@ -164,12 +166,15 @@ def test_a_job_matches_under_the_collation_and_keeps_to_the_validator(db, on):
 
 
 def test_one_of_two_overlapping_merges_wins_whole(db):
+    rounds, stages = (4, 1) if "san/" in BINARY else (10, 10)  # A sanitizer slows each stage.
+    slow = [{"$match": {"$expr": {"$sum": {"$range": ["$_id", 2_000_000]}}}}] * stages
+
     def merge(totals):
         results = [{"_id": key, "n": total} for key, total in enumerate(totals)]
-        db.aggregate([{"$documents": results}, {"$match": {"$expr": SLOW}}, {"$merge": "t"}])
+        db.aggregate([{"$documents": results}, *slow, {"$merge": "t"}])
 
     runs = [[110, 100], [100, 110]]
-    for _ in range(4):  # One overlap is enough.
+    for _ in range(rounds):  # One overlap is enough.
         db.t.delete_many({})
         db.t.insert_many({"_id": key, "n": 100} for key in range(2))
         with ThreadPoolExecutor() as pool:

@@ -38,11 +38,11 @@ class Shop:
         listed = self.root.client.admin.command("currentOp")["inprog"]
         return sum(verb in each.get("command", {}) for each in listed)
 
-    def send(self, db, command, **options):
+    def send(self, db, command, may_end=False, **options):
         verb = next(iter(command))
         before = self.waiting(verb)
         reply = self.pool.submit(db.command, command, **options)
-        wait_until(lambda: self.waiting(verb) > before or reply.done())
+        wait_until(lambda: self.waiting(verb) > before or (may_end and reply.done()))
         return reply
 
     def revoke(self, loss):
@@ -154,7 +154,7 @@ def test_a_write_that_still_searches_changes_nothing(members, command, loss):
             {"_id": n, "zero": 0, "last": int(n == count)} for n in range(count + 1)
         )
         before = list(shop.root.few.find())
-        reply = shop.send(shop.ana, command, check=False)
+        reply = shop.send(shop.ana, command, may_end=True, check=False)
         shop.revoke(loss)
         was_in_time = list(shop.root.few.find()) == before
         outcome = reply.result(TIMEOUT)

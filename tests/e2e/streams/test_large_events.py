@@ -69,5 +69,5 @@ def test_an_update_of_very_many_fields_reaches_a_stream(db):
     with db.c.watch(SPLIT, show_expanded_events=True) as stream:
         db.c.update_one({}, {"$set": {f"by.{name}": 1 for name in names}})
         event = stream.next()
-    changed = event.get("fullDocument") or event["updateDescription"]["updatedFields"]
-    assert changed["by"] == dict.fromkeys(names, 1)
+    assert event["operationType"] == "update"
+    assert event["updateDescription"]["updatedFields"]["by"] == dict.fromkeys(names, 1)

@@ -170,6 +170,16 @@ TEST_F(PipelineTest, AGroupThatSpillsMayShrinkItsValues) {
   EXPECT_EQ(Run(stages, {.sort_options = {30'000, spill}}), Run(stages));
 }
 
+// No other accumulator grows, which could hide a count that wraps around.
+TEST_F(PipelineTest, AGroupThatSpillsMayOnlyShrink) {
+  const std::string stages = "[{'$group': {'_id': '$firm', 'last': {'$last': {'$substrBytes': ['" +
+                             std::string(2000, 'x') + "', '$_id', -1]}}}}]";
+  EXPECT_EQ(ThrownCode([&] { Run(stages, {.sort_options = {30'000, ""}}); }), 292);
+  const std::string spill = directory_.path();
+  EXPECT_THAT(Run(stages, {.sort_options = {30'000, spill}}),
+              testing::UnorderedElementsAreArray(Run(stages)));
+}
+
 TEST_F(PipelineTest, EachFacetHasTheWholeMemoryOfAGroup) {
   std::string facets = "'ids': [{'$group': {'_id': 1, 'all': {'$push': '$_id'}}}, {'$count': 'n'}]";
   for (int i = 0; i < 12; ++i) facets += fmt::format(", 'f{}': [{{'$count': 'n'}}]", i);

@@ -1,1 +1,0 @@
-"""Commands on indexes that do less, or more, than they say."""

@@ -1,1 +1,0 @@
-"""Backups, repairs and commands that do not keep their promises."""

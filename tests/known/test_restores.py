@@ -1,1 +1,0 @@
-"""Restores that do not give back what was saved."""
