@@ -4,6 +4,6 @@ A model-run test of the fixes for 0.6.1 found it, and no release has it. **How i
 
 **Cause.** A stopped client sends nothing more, so it did not send the abort either.
 
-**Fix.** Any failure of the transaction sends its abort, also after a stop. A killed `run` can send none, and the manual says so.
+**Fix.** Any failure of the transaction sends its abort, also after a stop. A killed `run` can send none, which is a known issue.
 
 **Test.** `test_a_way_back_that_is_stopped_leaves_no_transaction_open`.

@@ -101,3 +101,25 @@ def test_a_way_backs_late_change_leaves_live_mongodbs_indexes_alone(make_set, ma
         new.client.shop.c.drop_index("n_1")
         back.exit_code()
     assert "n_1" in old.client.shop.c.index_information()
+
+
+@known_bug("KB1593", "a killed run's transaction holds its documents until MongoDB ends it")
+def test_a_killed_way_back_leaves_no_transaction_open(make_set, make_mirror):
+    old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
+    move(make_mirror, old, new)
+    killed = threading.Event()
+
+    def answer(request, forward):
+        reply, command = forward(request), next(decode_iter(request[BODY_OFFSET:]))
+        if command.get("startTransaction") and command.get("update") == "c":
+            back.kill()
+            return killed.set()
+        return reply
+
+    with relay(old.members[0], answer) as address:
+        uris = (new.uri, f"mongodb://{address}/?directConnection=true")
+        back = make_mirror(new, old, uris=uris).start().following()
+        new.client.shop.c.update_one({}, {"$set": {"n": 1}})
+        killed.wait(TIMEOUT)
+    assert old.client.admin.command("serverStatus")["transactions"]["currentOpen"] == 0

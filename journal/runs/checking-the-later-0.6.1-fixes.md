@@ -1,0 +1,38 @@
+# Checking the later fixes for 0.6.1
+
+All checks were model-run, on one machine of 32 cores that was shared and often overloaded. Each bug has its own entry.
+
+## What the testers ran
+
+| Part | Run | Found |
+|---|---|---|
+| Core, on `9374a4bf` | Six records on disks of about 1 GB, with TLS, users, zones and members of 0.6.0: 581,000 requests and 220 faults | KB1500 to KB1506. The records showed only KB121, KB442, KB443 and KB903 |
+| Operator's tools, on `9374a4bf` | Rolling upgrades with 159 faults and 33 restores, and 77 fleet commands under 171 faults | KB1515 to KB1523 |
+| Mirrors and clients, on `9374a4bf` | Loads, and fuzzing of streams and `$merge` | KB1530 to KB1541 |
+| Fixes of indexes and `$merge` | Aimed cases | KB1550 to KB1556, all caused by the fixes |
+| Fixes of damage, rights and commands | 366 restored salvages, 429 logins through an upgrade, and 53 backfills under kills | KB1560 to KB1566 |
+| Fixes of history and members | Elections, forces, bridges and clocks | KB1570 to KB1575 |
+| Fixes of space and jobs | Two records on disks under 1 GB: 272,000 requests and 70 faults | KB1580 to KB1584. The records showed only KB121, KB443 and KB903 |
+| Fixes of mirrors and retries | 147 finishes under 497 faults, and 680 fuzzed finishes | KB1590 to KB1600 |
+
+The two extra views of an earlier mirror load were right: MongoDB's leader had forgotten its own.
+
+## Leads that nobody has traced
+
+- In one record, two members kept 350 MiB of tables where a fresh copy had 81, and their jobs waited for space. Idle snapshots are the guess.
+- In another, a member that began on 0.6.0 gave three errors 239, 6 s after its restart.
+- Two restores near wrong clocks ended early, once each.
+- A MongoDB `$out` that the block cut short left its `tmp.agg_out.*`, and the target got that as an ordinary collection.
+- By reading, `abort --discard` drops an equal view or an empty collection that the target had before, and `check --accept unknown-block` stores its consent.
+- By reading, a leader of 0.6.1 may accept a statement job that a successor of 0.6.0 refuses.
+- A stored field whose name is U+FFFF and `textScore` takes the place of the score.
+
+## Runs of CI that failed
+
+| Commit | Failure | Cause, and what was done |
+|---|---|---|
+| `9374a4bf` | `test_each_document_of_an_open_transaction_counts_with_its_lock`, under ASan | Its five inserts took 91 s on overloaded cores, and the first transaction expired. It now runs with the timed tests |
+| `0f925e96` | A unit test of gossip, and a test that removed a backup's `ORIGIN` | Each assumed a format that a fix had changed |
+| `0f925e96`, `bfd4ec10` | `test_a_backup_finds_the_member_that_has_space` | A backup left out slow followers. Then KB13's fix made a checkpoint wait for room, where it must fail. Both were fixed in the product |
+| `bfd4ec10` | The journal's index, and three findings of clang-tidy | They were mended |
+| `bfd4ec10` | The sanitized build never ended, and the run was stopped | mold 1.10 spun in one thread for 13 minutes, with its workers asleep. It now links without threads |
