@@ -46,3 +46,30 @@ B3 after had the worst p99s during a build. The generator's own delay had a p99 
 | Build live, s | 1.47 | 1.50 | 2.27 | 1.97 |
 | Build: read p99, ms | 2.40 | 2.14 | 25.1 | 4.80 |
 | Build: write p99, ms | 11.9 | 9.34 | 42.5 | 46.6 |
+
+## Series C
+
+Before is `35523cbc`, and after is `4ebc2f19`, with the same build, command and order, on a fresh machine of 32 cores. All six runs passed, with no
+wrong answer, failed request or election. Latencies are in ms.
+
+| Run | Peak, a second | µs each | Read p99 | Write p99 | Stolen cores | Build live, s | Read p99 (× normal) | Write p99 (× normal) | Write pause, ms | Stolen cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| C1 before | 446,980 | 40.1 | 6.27 | 18.2 | 0.129 | 1.63 | 6.27 (6.54) | 14.6 (2.53) | 9.63 | 0.262 |
+| C1 after | 451,514 | 39.2 | 4.29 | 19.7 | 0.728 | 2.41 | 3.74 (3.00) | 13.3 (2.02) | 7.17 | 0.665 |
+| C2 before | 486,769 | 36.7 | 4.74 | 18.2 | 0.145 | 1.41 | 1.90 (1.98) | 5.44 (1.16) | 3.41 | 0.080 |
+| C2 after | 503,849 | 35.5 | 4.67 | 18.2 | 0.019 | 1.78 | 2.37 (2.47) | 7.55 (1.69) | 5.53 | 0.228 |
+| C3 before | 465,688 | 38.2 | 4.42 | 19.2 | 0.200 | 1.79 | 2.33 (2.48) | 9.09 (0.887) | 7.52 | 0.197 |
+| C3 after | 415,637 | 41.3 | 5.12 | 20.5 | 1.63 | 1.75 | 7.55 (1.76) | 23.8 (2.86) | 5.88 | 4.67 |
+
+| Median (range) | C before | C after |
+| --- | --- | --- |
+| Peak, a second | 465,688 (446,980-486,769) | 451,514 (415,637-503,849) |
+| Peak: read p99, ms | 4.74 (4.42-6.27) | 4.67 (4.29-5.12) |
+| Peak: write p99, ms | 18.2 (18.2-19.2) | 19.7 (18.2-20.5) |
+| Build live, s | 1.63 (1.41-1.79) | 1.78 (1.75-2.41) |
+| Build: read p99, ms | 2.33 (1.90-6.27) | 3.74 (2.37-7.55) |
+| Build: write p99, ms | 9.09 (5.44-14.6) | 13.3 (7.55-23.8) |
+
+The median peak was 3.0% lower after the fixes and the build's medians were higher, but every median except the peak's write p99 lies within the
+range before. These runs neither show a cost nor rule one out: two of the three runs after the fixes lost more processor time to the host than any
+run before, and the third had the highest peak of the series.
