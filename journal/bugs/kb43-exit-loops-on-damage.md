@@ -19,7 +19,8 @@ apply. Now nothing restarts it:
 - Apply leaves an index of a small collection to a job if it cannot read the documents.
 - If apply needs the damaged block itself, as to replay a patch, the member says so and waits. It cannot answer without that entry.
 
-**Tests.** `CheckTest.DamageInASideBufferIsReportedOnRequest`, and the four `test_the_only_copy_...` of `test_damage.py`. That of a compaction
+**Tests.** `CheckTest.DamageInASideBufferIsReportedOnRequest`, `StoreMachine.DamageThatAnEntryMeetsInASideBufferIsReported`,
+and the four `test_the_only_copy_...` of `test_damage.py`. That of a compaction
 used to wait for the restart, and now forbids one.
 
 **Cost.** Such a set of one grows slower and larger as it is written to, until a backup is restored.

@@ -8,6 +8,6 @@
 
 **Fix.** Each group keeps its own size. With a disk to spill to, only a single group can pass the limit.
 
-**Test.** `PipelineTest.AGroupThatSpillsMayShrinkItsValues`.
+**Test.** `PipelineTest.AGroupThatSpillsMayShrinkItsValues`, and `AGroupThatSpillsMayOnlyShrink`, in which nothing else grows.
 
 **Cost.** Eight bytes for each group.

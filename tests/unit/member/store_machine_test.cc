@@ -11,7 +11,9 @@
 
 #include "base/coding.h"
 #include "base/metrics.h"
+#include "bson/builder.h"
 #include "bson/json.h"
+#include "effect/patch.h"
 #include "log/disk.h"
 #include "support/applied_store.h"
 #include "support/temp_dir.h"
@@ -33,6 +35,44 @@ TEST(StoreMachine, AnEntryThatCannotBeAppliedIsNotReportedAsDamage) {
     EXPECT_EQ(error.code(), Code::kInternalError);
     EXPECT_THAT(error.what(), testing::HasSubstr("does not fit the store"));
   }
+}
+
+TEST(StoreMachine, DamageThatAnEntryMeetsInASideBufferIsReported) {
+  const test::TempDir directory;
+  std::atomic<int> faults = 0;
+  const store::Options options{.directory = directory.path() / "store",
+                               .cache_bytes = 16 << 20,
+                               .on_fault = [&](const Error&) { ++faults; }};
+  std::optional<test::AppliedStore> db(std::in_place, options, 1);
+  db->Change(catalog::CreateCollection{"db.c"});
+  const catalog::CollectionId id = db->Current()->catalog().Find("db.c")->id;
+  db->store().Run([&](store::Step& step) { step.Defer(id); });
+  const std::string noise = RandomBytes(100'000);
+  const auto version = [&](int n) {
+    return bson::Builder().Add("_id", 1).Add("n", n).Add("pad", bson::Binary{noise}).Finish();
+  };
+  const bson::Document old = version(0), now = version(1);
+  db->Apply({effect::Encode({.body = effect::Writes{id, {{effect::Kind::kInsert, old.view()}}}})});
+  db->store().Barrier();
+  db.reset();  // So that no compaction replaces the table.
+  int damaged = 0;
+  for (const auto& file : std::filesystem::recursive_directory_iterator(directory.path())) {
+    if (file.path().extension() != ".sst" || file.file_size() < noise.size()) continue;
+    std::fstream(file.path()).seekp(1000) << "damage in the buffered document";
+    ++damaged;
+  }
+  ASSERT_GE(damaged, 1);
+  db.emplace(options, 1);
+
+  const std::string patch = effect::MakePatch(old.bytes(), now.bytes());
+  const effect::Write write{.kind = effect::Kind::kUpdate,
+                            .document = now.view(),
+                            .old_bytes = static_cast<uint32_t>(old.bytes().size()),
+                            .patch = patch};
+  const std::string payload = effect::Encode({.body = effect::Writes{id, {write}}});
+  const Committed entry{.position = db->Current()->position() + 1, .payload = payload};
+  EXPECT_THROW(StoreMachine(db->store(), db->applier(), nullptr).Apply({&entry, 1}), Error);
+  EXPECT_GE(faults, 1);
 }
 
 int64_t BlocksRead() {
