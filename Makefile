@@ -54,10 +54,16 @@ test: test-unit test-e2e
 test-unit: programs
 	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error --timeout 1800 -j $(UNIT_JOBS)
 
-# TESTS names files or folders, and MARKS is an expression of pytest's marks.
+# TESTS names files or folders, and MARKS is an expression of pytest's marks. Without it, the timed
+# tests run last, by themselves. pytest exits with 5 if a pass has no test.
 test-e2e: underway python mongodb older-release
 	@tools/install-packages.sh browser
+ifeq ($(MARKS),)
+	$(PYTEST) --durations=10 -m "not timed" $(TESTS) || [ $$? = 5 ]
+	$(PYTEST) --durations=10 -m timed $(TESTS) || [ $$? = 5 ]
+else
 	$(PYTEST) --durations=10 -m "$(MARKS)" $(TESTS)
+endif
 
 # The README's known issues. Each test must fail.
 test-known: underway python
