@@ -36,3 +36,4 @@ The two extra views of an earlier mirror load were right: MongoDB's leader had f
 | `0f925e96`, `bfd4ec10` | `test_a_backup_finds_the_member_that_has_space` | A backup left out slow followers. Then KB13's fix made a checkpoint wait for room, where it must fail. Both were fixed in the product |
 | `bfd4ec10` | The journal's index, and three findings of clang-tidy | They were mended |
 | `bfd4ec10` | The sanitized build never ended, and the run was stopped | mold 1.10 spun in one thread for 13 minutes, with its workers asleep. It now links without threads |
+| `55ac4256` | KB1142's expected failure passed | The old versions were freed although the sweeper rests, by reading through an ordinary compaction. The test now needs them freed in each of six rounds, with the same limit |
