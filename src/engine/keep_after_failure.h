@@ -1,7 +1,8 @@
-// Deletes no table once the database has failed.
+// Deletes no table or manifest once the database has failed.
 //
 // When a manifest write fails, its record may still reach the disk. RocksDB 7.8 then deletes the
-// files that it was ingesting, which leaves a store that cannot open. The next start tidies
+// files that it was ingesting, which leaves a store that cannot open. So does a failed switch to
+// a new manifest, after which the one that CURRENT names can be gone. The next start tidies
 // instead.
 #pragma once
 
@@ -21,7 +22,8 @@ class KeepAfterFailure : public rocksdb::FileSystemWrapper {
 
   rocksdb::IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
                                rocksdb::IODebugContext* debug) override {
-    if (failed_ && path.ends_with(".sst")) return rocksdb::IOStatus::OK();
+    const bool is_manifest = path.find("/MANIFEST-") != std::string::npos;
+    if (failed_ && (is_manifest || path.ends_with(".sst"))) return rocksdb::IOStatus::OK();
     return target()->DeleteFile(path, options, debug);
   }
 
