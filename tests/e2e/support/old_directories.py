@@ -53,8 +53,8 @@ def unpack(name, folder):
 
 
 @contextlib.contextmanager
-def at_its_name(member):
-    """Has the member listen where others look for it. One test on a machine does so at a time."""
+def lock_name():
+    """One test on a machine holds it at a time."""
 
     def locks():
         with contextlib.suppress(OSError):
@@ -63,6 +63,13 @@ def at_its_name(member):
 
     with socket.socket(socket.AF_UNIX) as lock:
         wait_until(locks, f"port {PORT}", 10 * TIMEOUT)
+        yield
+
+
+@contextlib.contextmanager
+def at_its_name(member):
+    """Has the member listen where others look for it."""
+    with lock_name():
         member.address, member.port = NAME, PORT
         try:
             yield

@@ -7,7 +7,7 @@ import bson
 import old_features
 import pytest
 from harness import clear_marks, wait_until
-from old_directories import FIXTURES, FLAGS, PORT, answers, notes, unpack
+from old_directories import FIXTURES, FLAGS, PORT, answers, lock_name, notes, unpack
 
 INDEXES = {"_id_", "firm_1_total_-1", "tags_1", "any_1", "serial_1", "total_1"}
 DIRECTORIES = [
@@ -68,8 +68,15 @@ def test_an_old_directory_answers_the_same(make_set, name, written_in):
         check(to)
 
 
+@pytest.fixture
+def own_mark():
+    """The timed tests of the other builds run beside this one."""
+    with lock_name():
+        yield
+
+
 @pytest.mark.timed  # No other test may use this name's crash mark meanwhile.
-def test_an_old_directory_answers_the_same_after_a_plain_crash(make_set):
+def test_an_old_directory_answers_the_same_after_a_plain_crash(own_mark, make_set):
     for name, written_in in DIRECTORIES:
         clear_marks(PORT)
         replica_set = make_set(1, FLAGS, start=False)
