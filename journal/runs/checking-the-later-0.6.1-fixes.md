@@ -39,3 +39,4 @@ The two extra views of an earlier mirror load were right: MongoDB's leader had f
 | `55ac4256` | KB1142's expected failure passed | The old versions were freed although the sweeper rests, by reading through an ordinary compaction. The test now needs them freed in each of six rounds, with the same limit |
 | `55ac4256` | `test_the_only_member_loses_nothing[ENOSPC]`, under ASan | [KB1601](../bugs/kb1601-manifest-deleted-after-a-failure.md), in the product |
 | `55ac4256` | `test_an_old_directory_answers_the_same_after_a_plain_crash` | Its runs for two builds cleared each other's crash mark. They now take turns |
+| `df2a2858` | `test_cheap_batches_and_listings_pass_long_reads` hung, under ASan | [KB1670](../bugs/kb1670-large-batch-behind-the-last-long-read.md), in the product |

@@ -89,6 +89,16 @@ void Pool::Post(std::function<void()> task) {
   wake_.notify_one();
 }
 
+bool Pool::TryPost(std::function<void()> task) {
+  const std::lock_guard lock(mutex_);
+  if (stopping_) return false;
+  const bool has_thread = tasks_.size() < idle_threads_;
+  if (!has_thread && (present_threads() >= most_threads_ || !StartThread())) return false;
+  tasks_.push_back(std::move(task));
+  wake_.notify_one();
+  return true;
+}
+
 bool Pool::StartThread() {
   const auto thread = threads_.emplace(threads_.end());
   try {

@@ -42,6 +42,8 @@ class Pool {
   // The caller bounds the queue, by its own limit on work in flight. A task must not throw. After
   // Stop, the task runs on the caller's thread.
   void Post(std::function<void()> task);
+  // Posts `task` only if it need not wait for another to end.
+  bool TryPost(std::function<void()> task);
   // Calls work(piece) once for each piece, then rethrows the first exception, if any. The caller
   // takes whatever the pool's threads have not begun, so it never waits for one to wake.
   void ParallelFor(size_t pieces, const std::function<void(size_t)>& work);

@@ -51,14 +51,15 @@ bool LacksRoom(const Call& call, size_t reply_bytes) {
 }
 
 // Adds up to `count` documents to the reply's open array. Returns whether more may follow.
-bool FillBatch(Call& call, Cursor& cursor, int64_t count, bool may_shrink) {
+// Only a getMore has a `turn`.
+bool FillBatch(Call& call, Cursor& cursor, int64_t count, bool may_shrink,
+               LongTurn* turn = nullptr) {
   bson::Builder& reply = call.reply();
   const std::optional<bson::Document> held = std::exchange(cursor.held_over, std::nullopt);
   for (int64_t added = 0; added < count; ++added) {
-    if (call.op().is_before_gate() &&
-        (added >= kShortBatchDocuments || reply.size() >= kShortBatchBytes)) {
-      if (call.service().query_pool().full()) break;  // The client need not wait for these.
-      call.op().RequirePool();
+    if (turn != nullptr && call.op().is_before_gate() &&
+        (added >= kShortBatchDocuments || reply.size() >= kShortBatchBytes) && !turn->TryPass()) {
+      break;  // The client need not wait for the rest.
     }
     const auto document = added == 0 && held ? held->view() : cursor.stream->Next(call.op());
     if (!document) return false;
@@ -101,7 +102,7 @@ bool NextBatch(Call& call, Cursor& cursor) {
   call.set_position(cursor.position);
   call.reply().Open("cursor").OpenArray("nextBatch");
   const int64_t size = call.arguments().Count("batchSize").value_or(0);
-  const bool more = FillBatch(call, cursor, size == 0 ? kUnlimited : size, true);
+  const bool more = FillBatch(call, cursor, size == 0 ? kUnlimited : size, true, &turn);
   if (cursor.time_left) *cursor.time_left -= Clock::now() - began;
   return more;
 }

@@ -34,18 +34,34 @@ LongTurn::~LongTurn() {
   signals_->changed.notify_all();
 }
 
+// It passes the fair queue by, which might give the free thread to another's long read.
+bool LongTurn::TryPass() {
+  if (!call_.service().query_pool().TryPost(MakeStandIn())) return false;
+  call_.op().SetGate(nullptr);
+  AwaitStandIn();
+  return true;
+}
+
 void LongTurn::Pass() {
-  absence_.emplace(own_);
-  signals_ = std::make_shared<Signals>();
   Service& service = call_.service();
-  service.turns().Post(service.query_pool(), call_.client_id(), [signals = signals_] {
+  service.turns().Post(service.query_pool(), call_.client_id(), MakeStandIn());
+  AwaitStandIn();
+}
+
+std::function<void()> LongTurn::MakeStandIn() {
+  signals_ = std::make_shared<Signals>();
+  return [signals = signals_] {
     std::unique_lock lock(signals->mutex);
     signals->granted = true;
     signals->changed.notify_all();
     // A pool that has no thread runs its task on the caller's.
     if (std::this_thread::get_id() == signals->requester) return;
     signals->changed.wait(lock, [&] { return signals->ended; });
-  });
+  };
+}
+
+void LongTurn::AwaitStandIn() {
+  absence_.emplace(own_);
   std::unique_lock lock(signals_->mutex);
   while (!signals_->changed.wait_for(lock, kKillPoll, [this] { return signals_->granted; })) {
     call_.op().Check();

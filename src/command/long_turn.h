@@ -24,10 +24,15 @@ class LongTurn : Operation::Gate {
   LongTurn(const LongTurn&) = delete;
   LongTurn& operator=(const LongTurn&) = delete;
 
+  // Takes the turn now, if that needs no wait for a long read.
+  bool TryPass();
+
  private:
   struct Signals;
 
   void Pass() override;
+  std::function<void()> MakeStandIn();
+  void AwaitStandIn();
 
   Call& call_;
   Pool& own_;
