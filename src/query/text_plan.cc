@@ -112,8 +112,9 @@ class TextPlan : public Plan {
   // has the error in `f`, which counts only if the reader gets that far.
   void Sort(Operation& op) {
     const int64_t wanted = WantedBy(query_);
-    const bool score_first = order_.view().front().name == expr::kScoreField;
-    const bool score_only = score_first && order_.view().Count() == 1;
+    const auto [first, direction] = order_.view().front();
+    const bool best_first = first == expr::kScoreField && bson::ExactInteger(direction) == -1;
+    const bool score_only = best_first && order_.view().Count() == 1;
     const bool has_score = !order_.view()[expr::kScoreField].missing();
     const bool refetches = score_only || (wanted != 0 && wanted <= kMaxRefetched);
     Sorter& sorter = sorter_.emplace(wanted, query_.sort_options);
@@ -123,11 +124,11 @@ class TextPlan : public Plan {
     // The bits of a positive double order as it does.
     const auto begin_key = [&](double score) -> std::string& {
       key.clear();
-      if (score_first) PutFixed(key, __builtin_bswap64(~std::bit_cast<uint64_t>(score)));
+      if (best_first) PutFixed(key, __builtin_bswap64(~std::bit_cast<uint64_t>(score)));
       return key;
     };
     const auto is_too_low = [&](double score) {
-      return score_first && sorter.Excludes(begin_key(score));
+      return best_first && sorter.Excludes(begin_key(score));
     };
     while (source_->Advance(op, is_too_low)) {
       const double score = source_->score();

@@ -180,3 +180,16 @@ def test_a_document_that_cannot_be_indexed_stops_a_write_or_a_build(db, make, co
     db.d.insert_one(make())
     with refused(code):
         db.d.create_index(key)
+
+
+@pytest.mark.parametrize("stage", ["$addFields", "$project"])
+@pytest.mark.parametrize(
+    "order", [{"s": 1}, {"s": -1}, {"s": 1, "_id": -1}, {"s": 1, "t": -1}, {"s": -1.0, "t": 1}]
+)
+@pytest.mark.parametrize("limit", [2, 100])
+def test_a_sort_by_a_field_that_holds_the_score_keeps_its_direction(db, stage, order, limit):
+    db.c.create_index({"text": "text"})
+    db.c.insert_many({"_id": i, "text": "tea " + "cup " * (i * 7 % 10)} for i in range(10))
+    scored = [{"$match": search("tea")}, {stage: {"s": SCORE, "t": SCORE}}]
+    expected = sorted(db.c.aggregate(scored), key=lambda each: each["s"] * order["s"])
+    assert list(db.c.aggregate([*scored, {"$sort": order}, {"$limit": limit}])) == expected[:limit]
