@@ -12,8 +12,11 @@ afterwards left equal copies. So it has no test that fails every time.
 still lacks. `finish` still needs one moment at which every collection is equal, so it waits for as long as the replacements outrun the copy.
 
 **Then.** Once three collections have come and gone during a comparison, one of up to 20,000 documents that has appeared meanwhile no longer holds the pause up. The block stops the program that replaces it, and the pause
-copies and compares it. That lengthens the pause. A larger one is still awaited, since a pause that must fail is an outage for nothing. `test_a_small_collection_that_is_always_replaced_holds_up_no_finish` shows the first case,
-and `tests/known/test_mirrors.py` the second.
+copies and compares it. That lengthens the pause. `test_a_small_collection_that_is_always_replaced_holds_up_no_finish` shows it.
+
+**Last.** A larger one was still awaited without end, since a pause that must fail is an outage for nothing. The limit now grows with `--max-pause-seconds`, by 2,000 documents a second. That figure is a cautious choice, and was not measured.
+If a collection past the limit has been replaced ten times in a row, and all else is ready, `finish` fails and names it and both remedies. That costs the comparison so far. The tests are
+`test_a_large_collection_that_is_always_replaced_holds_up_no_finish` and `test_one_that_is_too_large_for_the_pause_fails_the_finish_by_name`.
 
 **Test.** A relay replaces the collection before each read of it: `test_a_collection_that_is_always_replaced_stops_no_other` in
 `tests/e2e/mirrors/test_one_collections_trouble.py`.

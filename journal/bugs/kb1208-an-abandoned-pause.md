@@ -7,8 +7,11 @@ Only those two processes kept the pause's limit.
 **Fix.** An unsealed block now carries its limit, and an Underway leader lifts it. That needs no new set version: an older member skips the field, and the lift
 is an ordinary entry. MongoDB has nobody to do that, and a sealed block must stay, so in those two cases `run` or `abort` is still needed.
 
-**Why no fix exists for those two.** MongoDB's block has no time limit, so a process with its login must lift it, and both have died. The target has no such login, and storing one there would hand it the source.
-A sealed block cannot lapse: the source cannot tell a target that was never opened from one that was opened and is cut off, and lifting the block in the second case leaves two writers.
+**An attempt for MongoDB.** Its block has no time limit, and the target has no login with which to lift it. But the block is a document in `config`, and a prototype gave that a date and a TTL index. On 7.0.34 its expiry did lift the block.
+It does not keep the limit: MongoDB looks for expired documents once a minute, and a block with 10 s to live was lifted after 58 s. The date can only be added after the block, so a kill between the two still leaves it for good.
+Writing the document with its date at once [lets open transactions through](kb1091-a-late-block-outlasted-abort.md). And a mistake in removing the date would open the source after a finish. So it was not taken.
+
+**Why no fix exists for a sealed block.** A sealed block cannot lapse: the source cannot tell a target that was never opened from one that was opened and is cut off, and lifting the block in the second case leaves two writers.
 
 **Test.** `test_the_pause_ends_at_its_limit_if_run_and_finish_both_die` in `mirrors/test_one_writer.py`. See [who owns the
 data](../design/who-owns-mirrored-data.md).

@@ -11,7 +11,12 @@ finish takes half a second longer, outside its pause.
 A later check suspected two gaps, and both were real: a pipeline that writes in a `getMore`, and one that runs on a follower. The mirror now looks for both, on each member that its URI reaches.
 `test_so_does_it_for_a_merge_that_the_leader_does_not_show` shows them.
 
-**Why the rest has no fix.** MongoDB's block fails a running statement at its next yield, and nothing else stops new statements while it lets the running ones end. So one can always begin between the last look and the block.
+**What remains.** MongoDB's block fails a running statement at its next yield, and one can always begin between the last look and the block. Without logins, nothing stops new statements while it lets the running ones end.
+
+With logins something does, since a statement keeps the bypass that its user had when it began. A prototype granted a user the bypass, set the block and revoked the bypass. On 7.0.34 new writes then got error 371, and a statement that
+began after the grant changed all of its 20 documents. One that began before it was cut short after 5. It was not taken: it must change every user, and a kill between the grant and the revocation leaves a block that stops nobody.
+That would risk lost writes to spare one statement an open error.
+
 Failing the finish afterwards would not undo its first part. Its client gets error 371, and the copies agree. `tests/known/test_mongodbs_block.py` shows it.
 
 **Test.** `test_a_finish_waits_for_what_mongodbs_block_would_cut_short` in `tests/e2e/mirrors/test_outdated_knowledge.py`.

@@ -19,8 +19,8 @@ struct UnfinishedOutput {
 
   Term term = 0;
   CollectionId id = 0;
-  // The checksum of the namespace that it is to replace, if a write block leaves that one out.
-  // Then so it does this one. See Scope::Covers.
+  // The checksum of the namespace that it is to replace. A scope that leaves that one out leaves
+  // this one out too. Before set version 8, it is set only if a write block already does so.
   std::optional<uint64_t> destination;
 };
 

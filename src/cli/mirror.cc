@@ -86,10 +86,13 @@ struct ScopeOptions : EndsOptions {
     command.add_option("--db", database, "Only this database");
     command.add_option("--where", where, R"(Only the documents of one firm, such as {"firm": 42})");
   }
-  mirror::Scope Scope() const {
+  mirror::Scope Scope() const try {
     mirror::Scope scope{.database = database};
     if (database.find('.') != std::string::npos)
       Fail(Code::kInvalidNamespace, "--db takes a database, not a collection");
+    CheckScope(database);
+    if (!scope.Covers(database))
+      Fail(Code::kInvalidNamespace, "the database {} cannot be mirrored", database);
     if (where.empty()) return scope;
     scope.where = ParseObject("--where", where);
     if (scope.where.empty()) {
@@ -97,6 +100,8 @@ struct ScopeOptions : EndsOptions {
     }
     catalog::CheckWhere(scope.where);
     return scope;
+  } catch (const Error& error) {
+    throw CLI::ValidationError(Printable(error.what()));
   }
 
   std::string database;
@@ -125,6 +130,7 @@ struct Check : ConsentOptions {
   bool Run() const {
     const mirror::Options options{Scope(), !no_users, 0, consents};
     Link source(Source()), target(Target());
+    for (Link* link : {&source, &target}) link->supposed_holds().emplace();
     const Plan plan = MakePlan(source, target, options, /*thorough=*/true);
     bson::Builder result = client::Command("ok", plan.obstacles.empty());
     result.OpenArray("obstacles");
@@ -210,11 +216,12 @@ struct Finish : ConsentOptions {
         ->check(CLI::Range(1, 86'400));
   }
   bool Run() const {
+    const mirror::Scope scope = Scope();
     Link source(Source()), target(Target());
     ProgressDisplay display;
-    const auto pause = mirror::Finish(
-        source, target,
-        {Scope(), consents, std::chrono::seconds(max_pause_seconds), ShowOn(display)});
+    const auto pause =
+        mirror::Finish(source, target,
+                       {scope, consents, std::chrono::seconds(max_pause_seconds), ShowOn(display)});
     std::string message = "The copies agree. The source refuses writes, and the target takes them.";
     if (pause)
       message +=

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "base/coding.h"
+#include "base/set_version.h"
 #include "catalog/unfinished_output.h"
 #include "command/users.h"
 #include "job/engine.h"
@@ -87,14 +88,16 @@ catalog::Applied OutputWriter::Change(const catalog::Change& change,
 std::string OutputWriter::CreateUnfinished(const catalog::CreateCollection& like) {
   op_.Check();
   const auto ns = std::make_shared<std::string>();
-  const auto choose = [like, ns, term = term_, caller = caller_](const catalog::Catalog& catalog) {
+  // A leader of release 0.6.0 would not know that name for a result's.
+  const bool names_destination = member_.replica().AllMembersRead(kSetVersion8);
+  const auto choose = [=, term = term_, caller = caller_](const catalog::Catalog& catalog) {
     catalog::CreateCollection create = like;
     create.output_owner = OutputOwner(term);
     catalog::UnfinishedOutput output{term, catalog.next_id};
     const auto leaves_it_out = [&](const auto& block) {
       return block.second.scope.except.contains(like.ns);
     };
-    if (std::ranges::any_of(catalog.write_blocks, leaves_it_out))
+    if (names_destination || std::ranges::any_of(catalog.write_blocks, leaves_it_out))
       output.destination = Checksum(like.ns);
     create.ns = fmt::format("{}.{}", DatabaseOf(like.ns), output.Name());
     CheckAllowed(catalog, create, caller.get());

@@ -74,6 +74,7 @@ void DeleteCopy(Link& target, const Control& control, const Contents& contents) 
     if (copies.contains(listed.uuid) || (listed.is_view && IsOwnView(contents, name)))
       DropCopy(target, name, listed);
   }
+  for (const Adopted& adopted : LoadRecords<Adopted>(target, control.id)) PutBack(target, adopted);
   DropUsers(target, contents.users);
 }
 
@@ -224,6 +225,7 @@ std::string Abort(const std::function<Set()>& connect_source, Link& target,
     RequireSpareCopy(has_source() ? &*source : nullptr, target, latest);
   if (latest.stage == Stage::kAgreed) has_source();
   Control control = RecordAbort(source, target, latest);
+  EndTransactions(target, control);
 
   // A restored source has the blocks too. One that is gone for good must not hold the target up.
   const bool reached = (control.pauses > 0 || control.target_id != target.set().id) && has_source();

@@ -23,9 +23,11 @@ constexpr size_t kMaxRefusedBytes = 12 << 20;  // Of one collection: about 100,0
 constexpr size_t kSuspectBytes = 100;
 // With more, a restart copies their collection again.
 constexpr size_t kMaxSavedIds = 500;
-// Of a fleeting collection, and before any counts as one.
-constexpr int64_t kMaxFleetingDocuments = 20'000;
-constexpr int kLeastReplacements = 3;
+// A fleeting collection may have so many, or more if the pause may be longer than 10 s.
+constexpr int64_t kFleetingDocuments = 20'000;
+constexpr int64_t kFleetingDocumentsPerSecond = 2'000;
+constexpr int kLeastReplacements = 3;  // Before any counts as fleeting.
+constexpr int kLeastOutrun = 10;
 // A key's former holder may be written in the same round as the second attempt.
 constexpr int kStrikes = 3;
 // Both leave time for a collection's definitions to be matched.
@@ -44,6 +46,10 @@ bool IsSettled(const Copier::Collection& collection) {
   return collection.pair.uncopied.empty() && collection.uncompared.empty() && !collection.failure &&
          std::ranges::all_of(collection.differing,
                              [](const auto& each) { return each.second.touched; });
+}
+
+bool IsReady(const Copier::Collection& collection) {
+  return IsSettled(collection) && collection.indexes == IndexState::kMatched;
 }
 
 }  // namespace
@@ -110,7 +116,12 @@ void Copier::SetPairs(const std::vector<Pair>& pairs) {
       Restart(collection = {.pair = pair, .is_recent = comparing_});
     collection.pair.ns = pair.ns;
   }
-  for (const auto& [uuid, gone] : collections_) replacements_ += gone.is_recent ? 1 : 0;
+  for (const auto& [uuid, gone] : collections_) {
+    if (!gone.is_recent) continue;
+    ++replacements_;
+    int& outrun = outrun_[gone.pair.ns];
+    outrun = IsReady(gone) ? 0 : outrun + 1;
+  }
   collections_ = std::move(next);
 }
 
@@ -176,7 +187,13 @@ void Copier::CopyAllAgain(uint64_t time) {
   }
 }
 
-void Copier::SetComparing(bool on) {
+void Copier::SetComparing(bool on, int64_t longest_pause_ms) {
+  // Each is read twice.
+  const int64_t rate = throttle_.rate() == 0
+                           ? kFleetingDocumentsPerSecond
+                           : std::min(kFleetingDocumentsPerSecond, throttle_.rate() / 4);
+  most_fleeting_documents_ = std::max(kFleetingDocuments, rate * longest_pause_ms / 1000);
+  outrun_.clear();
   lister_.reset();
   comparing_ = on;
   differences_ = replacements_ = 0;
@@ -417,12 +434,23 @@ void Copier::NoteDifference(Collection& collection, bson::Value id) {
 
 bool Copier::IsFleeting(const Collection& collection) const {
   return collection.is_recent && replacements_ >= kLeastReplacements &&
-         collection.pair.documents + collection.changed <= kMaxFleetingDocuments;
+         collection.pair.documents + collection.changed <= most_fleeting_documents_;
 }
 
 bool Copier::has_fleeting() const {
   return std::ranges::any_of(collections_,
                              [&](const auto& each) { return IsFleeting(each.second); });
+}
+
+const Copier::Collection* Copier::FindOutrunning() const {
+  const Collection* found = nullptr;
+  for (const auto& [uuid, collection] : collections_) {
+    if (IsReady(collection) || IsFleeting(collection)) continue;
+    const auto outrun = outrun_.find(collection.pair.ns);
+    if (outrun == outrun_.end() || outrun->second < kLeastOutrun) return nullptr;
+    found = &collection;
+  }
+  return found;
 }
 
 bool Copier::copying_lasting() const {

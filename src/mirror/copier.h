@@ -79,7 +79,7 @@ class Copier {
   // For changes that were lost before `time`. Only what differs is written.
   void CopyAllAgain(uint64_t time);
   // Once it is on, all is compared afresh, and whatever is written is read back.
-  void SetComparing(bool on);
+  void SetComparing(bool on, int64_t longest_pause_ms);
 
   // If it throws, the next round does its work again. One collection's failure leaves only that
   // one's work to do, and it throws Halt once that has lasted.
@@ -89,6 +89,8 @@ class Copier {
   // collection would otherwise hold a finish up for good, and only the block stops that program.
   bool IsFleeting(const Collection& collection) const;
   bool has_fleeting() const;
+  // One that is too large for that, if only such collections keep the comparison from ending.
+  const Collection* FindOutrunning() const;
   // Like copying and settled, but they overlook fleeting collections.
   bool copying_lasting() const;
   bool lasting_settled() const;
@@ -143,6 +145,9 @@ class Copier {
   uint64_t passed_ = 0;             // See Changes.
   bool comparing_ = false;
   int replacements_ = 0;  // Of collections that had appeared during the comparison.
+  // How many of those with each name, in a row, went before they were ready.
+  std::map<std::string, int> outrun_;
+  int64_t most_fleeting_documents_ = 0;
   int64_t differences_ = 0;
   std::string first_difference_;
   std::mutex mutex_;  // Among workers, for what they report.

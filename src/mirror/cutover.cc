@@ -215,6 +215,7 @@ bool ReleaseSource(Link& source, Link& target, const std::string& id) {
       raced |= !LiftBlock(source, block);
     }
   }
+  holds::ReleaseLogins(source);
   if (!is_its_source || awaits_block || control.stage == Stage::kStopping || control.passed())
     return true;
   Update(target, id, [&](Control& now) {
@@ -226,8 +227,13 @@ bool ReleaseSource(Link& source, Link& target, const std::string& id) {
 
 // Applications may already have replaced or changed such an index.
 void ResumeExpiry(Link& target, const std::string& id) {
+  if (target.set().is_underway) return;
+  std::map<std::string, Indexes> saved;
+  for (HeldExpiry& each : LoadRecords<HeldExpiry>(target, id))
+    saved[each.uuid] = std::move(each.indexes);
   for (const Pair& pair : LoadRecord<Contents>(target, id).pairs) {
-    if (pair.held_expiry.empty() || target.set().is_underway) continue;
+    const Indexes& times = saved.try_emplace(pair.target_uuid, pair.held_expiry).first->second;
+    if (times.empty()) continue;
     const Namespace ns = Namespace::Parse(pair.ns);
     std::set<std::string, std::less<>> held;
     try {
@@ -239,8 +245,9 @@ void ResumeExpiry(Link& target, const std::string& id) {
     } catch (const Error& error) {
       if (error.code() != Code::kNamespaceNotFound) throw;
     }
-    for (const bson::Document& index : pair.held_expiry) {
+    for (const bson::Document& index : times) {
       if (!held.contains(ToString(bson::Field(index, "name")))) continue;
+      AwaitBuilds(target, ns);  // MongoDB changes no index meanwhile.
       target.Change(ns.database, Command("collMod", ns.collection).Add("index", index));
     }
   }

@@ -48,6 +48,20 @@ bool Definer::RulesOutLateChanges() {
   return !late.ended && !late.pending;
 }
 
+// Once other firms have written to a collection that the move has made, it can gain no TTL index.
+// A failure is the indexer's to report.
+void Definer::AddExpiry(const std::vector<Pair>& pairs) {
+  for (const Pair& pair : pairs) {
+    if (pair.shared || pair.found || copier_.collections().contains(pair.source_uuid)) continue;
+    try {
+      MatchIndexes(source_, target_, Namespace::Parse(pair.ns), pair.target_uuid,
+                   {.only_add = true, .only_expiry = true, .expirable = control_.scope.where});
+    } catch (const Error& error) {
+      if (client::MayRetry(error) || error.code() == Code::kInterrupted) throw;
+    }
+  }
+}
+
 void Definer::Match(bool in_pause) {
   const Clock::time_point began = Clock::now();
   if (!in_pause) target_.CheckNothingUndone();  // A force breaks no connection.
@@ -58,10 +72,18 @@ void Definer::Match(bool in_pause) {
     indexer_.NoteMove(ns);
     may_have_strays_ |= indexer_.running();
   };
+  const auto on_adopt = [this](const std::string& ns, const Listed& copy) {
+    if (control_.returns) return;
+    Adopted adopted{ns, copy.options};
+    if (!copy.is_view)
+      adopted.indexes = ListIndexes(target_, Namespace::Parse(ns), Finished::kOnTheLeader);
+    SaveOwnRecord(target_, control_, adopted, ns);
+  };
   const Listing originals = ListOriginals(in_pause);
-  const Matched matched = MatchCollections(originals, target_, control_.scope, copier_.Pairs(),
-                                           contents_.names, {on_move, save});
+  const Matched matched = MatchCollections(originals, target_, control_, copier_.Pairs(),
+                                           contents_.names, {on_move, save, on_adopt});
   postponed_ = matched.postponed;
+  if (!control_.scope.where.empty()) AddExpiry(matched.pairs);
   copier_.SetPairs(matched.pairs);
   may_have_strays_ &= indexer_.running();
   const auto is_free = [&](const std::string& ns) {

@@ -44,6 +44,7 @@ class Definer {
  private:
   Listing ListOriginals(bool in_pause);
   std::set<std::string> NamesInDoubt();
+  void AddExpiry(const std::vector<Pair>& pairs);
   void SaveContents();
 
   Link& source_;

@@ -60,7 +60,7 @@ bool CanBecome(View copy, View original) {
          (ExpiryOf(original) || !ExpiryOf(copy)) && UniquenessOf(copy) <= UniquenessOf(original);
 }
 
-bson::Document ToCreate(View original, bool unique, const IndexRules& rules) {
+bson::Document ToCreateAs(View original, bool unique, const IndexRules& rules) {
   bson::Builder out;
   for (const auto& [name, value] : original) {
     if (name == "expireAfterSeconds" && rules.hold_expiry) {
@@ -104,7 +104,7 @@ void PlanShared(View original, const Indexes& copies, IndexSteps& steps) {
   if (unique || ExpiryOf(original) || std::ranges::any_of(copies, clashes)) {
     steps.unequal.emplace(NameOf(original));
   } else {
-    steps.create.push_back(ToCreate(original, false, {}));
+    steps.create.push_back(ToCreateAs(original, false, {}));
   }
 }
 
@@ -147,6 +147,8 @@ bool SameView(View a, View b) {
          CollatorOf(a) == CollatorOf(b);
 }
 
+bson::Document ToCreate(View index) { return ToCreateAs(index, /*unique=*/true, {}); }
+
 IndexSteps PlanIndexes(const Indexes& originals, const Indexes& copies, const IndexRules& rules) {
   // Relaxed, it would be the same as another index, so it is built only at the end.
   const auto has_twin = [&](View original) {
@@ -178,13 +180,24 @@ IndexSteps PlanIndexes(const Indexes& originals, const Indexes& copies, const In
     }
     const auto copy = std::ranges::find(copies, NameOf(original), NameOf);
     const bool exists = copy != copies.end();
-    if (rules.shared || (rules.only_add && exists && !CanBecome(*copy, original))) {
+    const auto is_same_by_another_name = [&](View other) {
+      return SameEntries(other, original) &&
+             std::ranges::count(originals, NameOf(other), NameOf) == 0;
+    };
+    const bool is_targets_own =
+        exists ? !CanBecome(*copy, original) || ExpiryOf(*copy) != ExpiryOf(original)
+               : std::ranges::any_of(copies, is_same_by_another_name);
+    if (rules.shared || (rules.only_add && is_targets_own)) {
       PlanShared(original, copies, steps);
     } else if (exists && stays(*copy, original)) {
       AddModifications(original, *copy, rules, steps.modify);
     } else if (!has_twin(original) || rules.enforce) {
-      steps.create.push_back(ToCreate(original, has_twin(original), rules));
+      steps.create.push_back(ToCreateAs(original, has_twin(original), rules));
     }
+  }
+  if (rules.only_expiry) {
+    std::erase_if(steps.create, [](View index) { return !ExpiryOf(index); });
+    return {.create = std::move(steps.create)};
   }
   if (!rules.only_unique) return steps;
   std::erase_if(steps.modify, [](View change) {

@@ -22,6 +22,9 @@ bool SameView(bson::View a, bson::View b);
 
 using Indexes = std::vector<bson::Document>;
 
+// For createIndexes to make one just like it.
+bson::Document ToCreate(bson::View index);
+
 struct IndexRules {
   // Until then new indexes are not unique, since documents of different moments may share a key.
   bool enforce = false;
@@ -31,6 +34,10 @@ struct IndexRules {
   // The collection has other firms' documents, so nothing is made stricter either.
   bool shared = false;
   bool only_unique = false;  // Existing indexes are made unique, and nothing else changes.
+  bool only_expiry = false;  // Missing TTL indexes are created, and nothing else changes.
+  // With `only_add`, a TTL index is created only while every document matches this. None is if it
+  // is empty.
+  bson::Document expirable;
 };
 
 struct IndexSteps {

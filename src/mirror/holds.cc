@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mirror/login.h"
 #include "mirror/record_store.h"
 #include "mirror/route.h"
 
@@ -135,6 +136,19 @@ bool Update(Link& link, const std::function<bool(Ledger&)>& edit) {
   }
 }
 
+// For an edit that adds holds on an operator's word.
+void AddHolds(Link& link, const std::function<bool(Ledger&)>& edit) {
+  if (!link.supposed_holds()) {
+    Update(link, edit);
+    return;
+  }
+  Ledger ledger = Load(link);
+  const size_t before = ledger.holds.size();
+  edit(ledger);
+  for (size_t i = before; i < ledger.holds.size(); ++i)
+    link.supposed_holds()->push_back(ledger.holds[i].block);
+}
+
 // Whether the error is the server's own word that the request has ended.
 bool IsAnswer(const Error& error) {
   return error.code() == Code::kWriteConflict || error.code() == Code::kNotWritablePrimary ||
@@ -188,12 +202,20 @@ std::optional<uint64_t> Change(Link& link, const std::optional<WriteBlock>& bloc
 // No signal interrupts it, since a lift that is left unanswered needs an operator.
 bool ChangeToLift(const Link& link, const std::function<Verdict(Ledger&)>& edit) {
   Link steady(link.set());
-  return Change(steady, std::nullopt, edit).has_value();
+  const bool lifted = Change(steady, std::nullopt, edit).has_value();
+  ReleaseLogins(steady);
+  return lifted;
 }
 
 }  // namespace
 
-std::vector<WriteBlock> List(Link& link) { return Load(link).Blocks(); }
+std::vector<WriteBlock> List(Link& link) {
+  std::vector<WriteBlock> blocks = Load(link).Blocks();
+  for (const WriteBlock& block : link.supposed_holds().value_or(std::vector<WriteBlock>())) {
+    if (std::ranges::count(blocks, block.name, &WriteBlock::name) == 0) blocks.push_back(block);
+  }
+  return blocks;
+}
 
 std::optional<uint64_t> Set(Link& link, const WriteBlock& block, int64_t if_epoch) {
   return Change(link, block, [&](Ledger& ledger) {
@@ -239,6 +261,13 @@ bool Stands(Link& link, const WriteBlock& block) {
   Ledger ledger = Stored(link, "local");
   const Hold* hold = ledger.Find(block.name);
   return hold != nullptr && hold->block.epoch == block.epoch;
+}
+
+void ReleaseLogins(Link& link) {
+  UnblockLogins(link, [&] {
+    const Ledger ledger = Load(link);
+    return !ledger.mode_is_on && ledger.holds.empty();
+  });
 }
 
 void Renew(Link& link) {
@@ -297,7 +326,7 @@ History ModeSince(Link& link, uint64_t time) {
 }
 
 void Vouch(Link& link, const std::function<bool(const WriteBlock&)>& applies) {
-  Update(link, [&](Ledger& ledger) {
+  AddHolds(link, [&](Ledger& ledger) {
     const auto vouched = [&](const Hold& hold) { return applies(hold.block); };
     std::ranges::copy_if(ledger.unproven, std::back_inserter(ledger.holds), vouched);
     return std::erase_if(ledger.unproven, vouched) != 0;
@@ -305,7 +334,7 @@ void Vouch(Link& link, const std::function<bool(const WriteBlock&)>& applies) {
 }
 
 void Adopt(Link& link, const WriteBlock& block, bool in_its_place) {
-  Update(link, [&](Ledger& ledger) {
+  AddHolds(link, [&](Ledger& ledger) {
     if (ledger.Find("") == nullptr || ledger.Find(block.name) != nullptr) return false;
     std::erase_if(ledger.unproven, [&](const Hold& hold) { return hold.block.name == block.name; });
     if (in_its_place) ledger.Erase("");

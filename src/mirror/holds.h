@@ -20,12 +20,16 @@ bool Lift(Link& link, const WriteBlock& block);
 // Turns the mode off if `may` says so of the holds that this voids.
 void LiftAll(Link& link, const std::function<bool(const std::vector<WriteBlock>&)>& may);
 
+// Undoes BlockLogin, unless the mode is on or reserved. Each lift ends with it.
+void ReleaseLogins(Link& link);
+
 // Quick enough to precede each write. It misses only a mode that was turned off and on by hand
 // since the last Renew.
 bool Stands(Link& link, const WriteBlock& block);
 // Notes that the holds still stand, which only the oplog can show, before the oplog moves on.
 void Renew(Link& link);
-// Takes an operator's word for those holds that the oplog could no longer speak for.
+// Takes an operator's word for those holds that the oplog could no longer speak for. Like
+// Adopt, it stores nothing if the link has `supposed_holds`.
 void Vouch(Link& link, const std::function<bool(const WriteBlock&)>& applies);
 
 // A block waits for open transactions and stalls all writes, even if its caller dies. This ends

@@ -20,7 +20,8 @@ IndexRules Indexer::RulesOf(const Pair& pair) const {
   return {.enforce = enforce_,
           .hold_expiry = !target_.set().is_underway && !control_.returns,
           .only_add = !control_.scope.where.empty(),
-          .shared = pair.shared};
+          .shared = pair.shared,
+          .expirable = pair.found ? bson::Document() : control_.scope.where};
 }
 
 void Indexer::Poll() {
@@ -70,7 +71,6 @@ void Indexer::Collect() {
     if (!job.error) {
       collection.index_failures = 0;
       collection.pair.indexed = true;
-      collection.pair.held_expiry = job.held_expiry;
     } else if (!client::MayRetry(*job.error)) {
       if (++collection.index_failures == kMostFailures) {
         throw Halt("cannot copy the indexes of {}: {}", job.ns, job.error->what());
@@ -89,7 +89,10 @@ void Indexer::Run(const std::stop_token& stop) {
     if (outage) continue;
     try {
       const int64_t mark = target_.Mark();
-      job.held_expiry = MatchIndexes(source, target, Namespace::Parse(job.ns), job.uuid, job.rules);
+      const auto save = [&, &copy = job.uuid](const Indexes& held) {
+        SaveOwnRecord(target, control_, HeldExpiry{copy, held}, copy);
+      };
+      MatchIndexes(source, target, Namespace::Parse(job.ns), job.uuid, job.rules, save);
       target_.Confirm(mark);
     } catch (const Error& error) {
       job.error = error;

@@ -35,7 +35,6 @@ class Indexer {
     std::string ns;
     std::string uuid;  // Of the copy.
     IndexRules rules;
-    Indexes held_expiry;
     std::optional<Error> error;
   };
 

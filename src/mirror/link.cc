@@ -13,6 +13,9 @@ namespace {
 
 using bson::Field;
 
+constexpr std::string_view kAskToPass = "mayBypassWriteBlocking";
+constexpr Code kMayNotAsk{6317500};
+
 struct Identity {
   std::string id;
   int64_t force = 0;
@@ -88,26 +91,36 @@ void Link::CheckNothingUndone() {
              set_.name);
 }
 
-// With a login, MongoDB goes by the user's roles.
-void Link::AddPass(std::string_view pass, bson::Builder& command) const {
+// Root passes MongoDB's block anyway, and may not ask to. Its stand-in must, and any mirror may
+// exchange the two at any time. See login.h.
+bool Link::MayAskToPass() try {
+  if (!topology()->uri().user.empty())
+    Run("admin", Command("ping", 1).Add(kAskToPass, true).Finish());
+  return true;
+} catch (const Error& error) {
+  if (error.code() != kMayNotAsk) throw;
+  return false;
+}
+
+void Link::AddPass(bson::Builder& command) {
   if (!set_.is_underway) {
-    if (topology()->uri().user.empty()) command.Add("mayBypassWriteBlocking", true);
-  } else if (!pass.empty()) {
-    command.Open("comment").Add(catalog::kPassInComment, pass).Close();
+    if (MayAskToPass()) command.Add(kAskToPass, true);
+  } else if (!pass_.empty()) {
+    command.Open("comment").Add(catalog::kPassInComment, pass_).Close();
   }
 }
 
 void Link::Change(std::string_view database, bson::Builder& command, const std::string& uuid) {
   if (!set_.is_underway && !uuid.empty())
     command.Add("collectionUUID", bson::Binary{absl::HexStringToBytes(uuid), client::kUuidSubtype});
-  AddPass(pass_, command.Open("writeConcern").Add("w", "majority").Close());
+  AddPass(command.Open("writeConcern").Add("w", "majority").Close());
   if (guard_) return SendRecorded(*this, database, command.Finish(), [this] { guard_(*this); });
   Run(database, command.Finish());
 }
 
 // The pass tells Underway that it is no application's.
 bson::Document Link::Read(std::string_view database, bson::Builder& command) {
-  if (set_.is_underway) AddPass(pass_, command);
+  if (set_.is_underway) AddPass(command);
   return Run(database, command.Finish());
 }
 
@@ -124,10 +137,9 @@ bson::Document Link::WriteEach(std::string_view verb, const Namespace& ns,
   command.Add("ordered", false).Add("bypassDocumentValidation", true);
   // The mirror's own records outlast its block. MongoDB knows this field only from 7.0.13 on.
   const bool mirrored = Scope().Covers(ns.database);
-  if (mirrored) command.Add("bypassEmptyTsReplacement", true);
-  AddPass(mirrored ? pass_ : "", command);
+  if (mirrored) AddPass(command.Add("bypassEmptyTsReplacement", true));
   in_doubt_ = true;
-  bson::Document reply = mirrored && guard_
+  bson::Document reply = (mirrored || ns.Full() == "admin.system.users") && guard_
                              ? WriteGuarded(ns.database, command.Finish(), statements)
                              : Write(ns.database, command.Finish(), statements);
   in_doubt_ = false;

@@ -64,7 +64,7 @@ class Link : public client::Client {
   // Lets Change and WriteEach through a write block.
   void UsePass(std::string pass) { pass_ = std::move(pass); }
   // For MongoDB, which has no passes. `guard` runs before each Change and each write to mirrored
-  // data takes effect, and throws to stop it. See also late_changes.h.
+  // data or users takes effect, and throws to stop it. See also late_changes.h.
   void GuardWrites(std::function<void(Link&)> guard) { guard_ = std::move(guard); }
   bool guarded() const { return guard_ != nullptr; }
   // A change of the catalog. It waits for a majority. With `uuid`, MongoDB fails it unless the
@@ -78,6 +78,9 @@ class Link : public client::Client {
   // Whether the last WriteEach failed, and so may yet take effect.
   bool in_doubt() const { return in_doubt_; }
 
+  // While it is set, a hold that consent would record is only added to it. See holds.h.
+  std::optional<std::vector<catalog::WriteBlock>>& supposed_holds() { return supposed_holds_; }
+
   bool HasMatch(const Namespace& ns, bson::View filter);
   // A cluster time that a majority has reached, past every write that it has acknowledged.
   uint64_t CommittedTime();
@@ -85,11 +88,13 @@ class Link : public client::Client {
  private:
   bson::Document WriteGuarded(std::string_view database, bson::View command,
                               client::Statements statements);
-  void AddPass(std::string_view pass, bson::Builder& command) const;
+  bool MayAskToPass();
+  void AddPass(bson::Builder& command);
 
   Set set_;
   std::string pass_;
   std::function<void(Link&)> guard_;
+  std::optional<std::vector<catalog::WriteBlock>> supposed_holds_;
   bool in_doubt_ = false;
 };
 

@@ -14,7 +14,8 @@ bool LongWrites::AreRunning(Link& source) {
       {"$currentOp": {"allUsers": true}},
       {"$match": {"$or": [
         {"command.createIndexes": {"$exists": true}},
-        {"active": true, "client": {"$exists": true}, "transaction": {"$exists": false}, "$or": [
+        {"active": true, "client": {"$exists": true},
+         "transaction.parameters.autocommit": {"$exists": false}, "$or": [
           {"op": {"$in": ["insert", "update", "remove"]}},
           {"command.out": {"$exists": true}, "command.out.inline": {"$exists": false}},
           {"command.pipeline.$merge": {"$exists": true}},

@@ -3,6 +3,7 @@
 #include "base/pool.h"
 #include "mirror/cutover.h"
 #include "mirror/holds.h"
+#include "mirror/login.h"
 
 namespace underway::mirror {
 namespace {
@@ -57,6 +58,7 @@ Pause::Refusal Pause::Block(const Control& control) {
   }
   const Control now = Reload(target_, control.id);
   if (now.stage != Stage::kStopping || now.pauses != number_) return "it was called off";
+  BlockLogin(source_);
   if (overdue()) return std::string(kPauseTooLong);
   const std::optional<uint64_t> time = SetBlock(source_, block, kReserved);
   if (!time) return WhyLifted();

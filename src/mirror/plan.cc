@@ -5,6 +5,7 @@
 #include "mirror/abort.h"
 #include "mirror/departure.h"
 #include "mirror/holds.h"
+#include "mirror/login.h"
 #include "mirror/schema.h"
 #include "mirror/trials.h"
 #include "mirror/users.h"
@@ -21,7 +22,8 @@ void PairByName(Listing originals, const Listing& copies, std::vector<Pair>& pai
   for (const auto& [ns, original] : originals) {
     const auto copy = copies.find(ns);
     if (original.is_view || copy == copies.end() || copy->second.is_view) continue;
-    const Pair fresh{ns, original.uuid, copy->second.uuid, /*shared=*/true, CutAt({})};
+    const Pair fresh{ns,       original.uuid, copy->second.uuid, /*shared=*/true, /*found=*/true,
+                     CutAt({})};
     const auto kept = std::ranges::find_if(before, [&](const Pair& pair) {
       return pair.source_uuid == fresh.source_uuid && pair.target_uuid == fresh.target_uuid;
     });
@@ -212,6 +214,13 @@ void Check(Link& source, Link& target, const Options& options, Plan& plan) {
   Rivals rivals;
   std::ranges::move(CheckWriters(source, target, plan.control, rivals),
                     std::back_inserter(plan.obstacles));
+  if (!source.set().is_underway && !source.topology()->uri().user.empty()) {
+    plan.notes.push_back(
+        fmt::format("While MongoDB refuses writes, {} has the role {} in place of root, so that it "
+                    "cannot write "
+                    "there either.",
+                    LoginOf(source), kRootsStandIn));
+  }
   TryDefinitions(source, target, originals, plan.obstacles);
   if (!options.scope.where.empty()) {
     if (plan.kind == Plan::Kind::kWayBack) CheckStaleDocuments(target, plan);
@@ -287,8 +296,6 @@ bool StillHolds(Link& source, Link& target, const Control& finished) {
 Plan MakePlan(Link& source, Link& target, const Options& options, bool thorough) {
   const Scope& scope = options.scope;
   if (source.set().id == target.set().id) throw Halt("--from and --to name the same set");
-  if (!scope.Covers(scope.database))
-    throw Halt("the database {} cannot be mirrored", scope.database);
   if (!scope.where.empty() && !(source.set().is_underway && target.set().is_underway)) {
     throw Halt("--where needs Underway at both ends");
   }
@@ -337,7 +344,6 @@ Control TakeOver(Link& source, Link& target, const Plan& plan) {
       now.block = planned.block;
       now.departure = planned.departure;
     }
-    if (now.began_at == 0) now.began_at = source.CommittedTime();
     now.consents.insert(planned.consents.begin(), planned.consents.end());
     now.epoch = std::max(now.epoch, planned.epoch) + 1;
     // What the last process had compared is lost with it.

@@ -20,8 +20,8 @@ bool ReplaceRecord(Link& link, bson::View filter, bson::View record, bool upsert
   return false;
 }
 
-void DeleteRecord(Link& link, bson::View filter) {
-  WriteOne(link, "delete", Command("q", filter).Add("limit", 1).Finish());
+bool DeleteRecord(Link& link, bson::View filter) {
+  return WriteOne(link, "delete", Command("q", filter).Add("limit", 1).Finish());
 }
 
 }  // namespace underway::mirror

@@ -33,6 +33,7 @@ std::vector<Record> FindRecords(Link& link, bson::View filter,
 
 // Returns whether it matched or inserted a document.
 bool ReplaceRecord(Link& link, bson::View filter, bson::View record, bool upsert);
-void DeleteRecord(Link& link, bson::View filter);
+// Deletes one, and returns whether there was any.
+bool DeleteRecord(Link& link, bson::View filter);
 
 }  // namespace underway::mirror

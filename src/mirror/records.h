@@ -19,9 +19,10 @@ struct Pair {
   std::string source_uuid;
   std::string target_uuid;
   bool shared = false;  // The copy has other firms' documents.
+  bool found = false;   // A move of one firm found the copy's collection, and did not make it.
   std::vector<Range> uncopied;
   std::vector<bson::Document> unwritten;    // The {_id}s that a unique index has refused so far.
-  std::vector<bson::Document> held_expiry;  // For collMod, to turn its TTL indexes on at the end.
+  std::vector<bson::Document> held_expiry;  // Where release 0.6.0 kept HeldExpiry.
   bool indexed = false;                     // Its indexes have been built once.
   int64_t documents = 0;                    // For display, like the next.
   int64_t copied = 0;
@@ -39,6 +40,19 @@ struct Contents {
   // Of the target's collections and views that are the mirror's. Each is saved before it is made.
   // Release 0.6.0 saved neither these nor the checksums.
   std::set<std::string> names;
+};
+
+// What the target had under an original's name, and the mirror took over. A discard puts it back.
+struct Adopted {
+  std::string ns;
+  bson::Document options;
+  std::vector<bson::Document> indexes;
+};
+
+// The true times of a MongoDB copy's TTL indexes. It is saved before they are built.
+struct HeldExpiry {
+  std::string uuid;
+  std::vector<bson::Document> indexes;  // Each is the `index` of a collMod.
 };
 
 // Every change before it has reached the target, or is among what the saved Contents leave to do.
@@ -65,6 +79,7 @@ void Fields(Pair& pair, auto&& field) {
   field("source", pair.source_uuid);
   field("target", pair.target_uuid);
   field("shared", pair.shared);
+  field("found", pair.found);
   field("uncopied", pair.uncopied);
   field("unwritten", pair.unwritten);
   field("heldExpiry", pair.held_expiry);
@@ -79,6 +94,17 @@ void Fields(Contents& contents, auto&& field) {
   field("users", contents.users);
   field("userSums", contents.user_sums);
   field("names", contents.names);
+}
+
+void Fields(Adopted& adopted, auto&& field) {
+  field("ns", adopted.ns);
+  field("options", adopted.options);
+  field("indexes", adopted.indexes);
+}
+
+void Fields(HeldExpiry& held, auto&& field) {
+  field("uuid", held.uuid);
+  field("indexes", held.indexes);
 }
 
 void Fields(Checkpoint& checkpoint, auto&& field) {

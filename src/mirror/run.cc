@@ -109,7 +109,7 @@ class Runner {
     if (comparison != comparison_) {
       target_watch_.reset();
       if (comparison != 0 && !target_.set().is_underway) target_watch_.emplace(target_, own_.scope);
-      copier_.SetComparing(comparison != 0);
+      copier_.SetComparing(comparison != 0, control_.longest_pause_ms);
       comparison_ = comparison;
       enforcing_ = false;
       late_until_ = kNoDeadline;
@@ -193,6 +193,13 @@ class Runner {
       return GiveUp(fmt::format(
           "the target differed in {} document(s), such as {}. They have been copied again",
           copier_.differences(), copier_.first_difference()));
+    }
+    if (const auto* const outrunning = copier_.FindOutrunning();
+        outrunning != nullptr && control_.stage == Stage::kComparing) {
+      return GiveUp(fmt::format(
+          "{} is replaced faster than it can be copied, and is too large for the pause. Stop the "
+          "program that replaces it, or raise --max-pause-seconds",
+          outrunning->pair.ns));
     }
     const bool settled =
         enforcing_ && copier_.settled() && indexer_.settled() && definer_.settled();

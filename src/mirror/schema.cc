@@ -26,6 +26,13 @@ std::map<std::string, std::string> NamesByUuid(const Listing& listing) {
 
 std::string DatabaseOf(const std::string& ns) { return Namespace::Parse(ns).database; }
 
+std::optional<std::string_view> SpecialKind(const Listed& listed) {
+  for (const char* option : {"capped", "timeseries", "clusteredIndex", "encryptedFields"}) {
+    if (!listed.is_view && bson::IsTruthy(listed.options[option])) return option;
+  }
+  return std::nullopt;
+}
+
 bool IsUnfinishedOutput(Link& link, std::string_view ns) {
   const Namespace name = Namespace::Parse(ns);
   if (!link.set().MayBeUnfinishedOutput(name.collection)) return false;
@@ -109,17 +116,33 @@ Indexes ListCommittedIndexes(Link& source, const Namespace& ns) {
   return indexes;
 }
 
+void CreateIndexes(Link& target, const Namespace& ns, const std::string& uuid,
+                   const Indexes& indexes) {
+  if (indexes.empty()) return;
+  bson::Builder create = Command("createIndexes", ns.collection);
+  if (!target.set().is_underway) create.Add("commitQuorum", "majority");  // Its default is all.
+  create.OpenArray("indexes");
+  for (const bson::Document& index : indexes) create.Push(index);
+  target.Change(ns.database, create.Close(), uuid);
+}
+
+bool MayExpire(Link& target, const Namespace& ns, const IndexRules& rules) {
+  bson::Builder others;
+  others.OpenArray("$nor").Push(rules.expirable).Close();
+  return !rules.expirable.empty() && !target.HasMatch(ns, others.Finish());
+}
+
 // Keeps `copies_` equal to the target's listing as it goes.
 class Matcher {
  public:
-  Matcher(const Listing& originals, Link& target, const Scope& scope, std::set<std::string>& names,
-          const MatchHooks& hooks)
+  Matcher(const Listing& originals, Link& target, const Control& control,
+          std::set<std::string>& names, const MatchHooks& hooks)
       : target_(target),
         names_(names),
         hooks_(hooks),
-        scope_(scope),
+        scope_(control.scope),
         originals_(originals),
-        copies_(List(target, scope)) {}
+        copies_(List(target, scope_)) {}
 
   Matched Run(const std::vector<Pair>& known) {
     for (const auto& [ns, original] : originals_) {
@@ -170,9 +193,14 @@ class Matcher {
           throw Halt("the target has another {} of its own: rename or drop one of them", ns);
         }
         RequireEmpty(ns, copy);
+        if (!copy.is_unfinished_output) hooks_.on_adopt(ns, copy);
       }
     }
     for (const auto& [ns, original] : originals_) names.insert(ns);
+    SaveNames(std::move(names));
+  }
+
+  void SaveNames(std::set<std::string> names) {
     if (names == names_) return;
     std::swap(names, names_);
     absl::Cleanup undo = [&] { names_ = std::move(names); };
@@ -217,7 +245,7 @@ class Matcher {
       }
       if (copy.empty()) continue;
       if (!ns.empty() && DatabaseOf(ns) == DatabaseOf(copy)) {
-        pairs_[ns] = {ns, pair.source_uuid, pair.target_uuid, pair.shared};
+        pairs_[ns] = {ns, pair.source_uuid, pair.target_uuid, pair.shared, pair.found};
       } else {
         Drop(copy);
       }
@@ -229,9 +257,10 @@ class Matcher {
     std::set<std::string> paired;
     for (const auto& [ns, pair] : pairs_) paired.insert(pair.target_uuid);
     for (const auto& [ns, copy] : Listing(copies_)) {
-      // Under the mirror's block, no $out of the target can end.
-      const bool is_own =
-          names_.contains(ns) || copy.is_unfinished_output || ns == SpareName(ns, copy.uuid);
+      // Under the mirror's block, no $out of an Underway target can end.
+      const bool is_own = names_.contains(ns) ||
+                          (copy.is_unfinished_output && target_.set().is_underway) ||
+                          ns == SpareName(ns, copy.uuid);
       if (paired.contains(copy.uuid) || !is_own) continue;
       RequireEmpty(ns, copy);
       const auto original = originals_.find(ns);
@@ -256,7 +285,11 @@ class Matcher {
   }
 
   void CreateMissing() {
-    std::set<std::string> created;
+    std::set<std::string> names = names_, created;
+    for (const auto& [ns, original] : originals_) {
+      if (!copies_.contains(ns)) names.insert(ns);
+    }
+    SaveNames(std::move(names));
     for (const auto& [ns, original] : originals_) {
       if (copies_.contains(ns)) continue;
       Create(target_, Namespace::Parse(ns), original.options);
@@ -268,7 +301,7 @@ class Matcher {
       const std::string& uuid = copies_[ns].uuid;
       if (uuid.empty()) Fail(Code::kNamespaceNotFound, "{} is not a collection in the target", ns);
       const bool shared = !scope_.where.empty() && target_.HasMatch(Namespace::Parse(ns), {});
-      pairs_[ns] = {ns, original.uuid, uuid, shared};
+      pairs_[ns] = {ns, original.uuid, uuid, shared, /*found=*/!names_.contains(ns)};
     }
   }
 
@@ -340,8 +373,10 @@ Listing List(Link& link, const Scope& scope) {
                      bson::Document(ToDocument(Field(entry, "options")))};
       // Release 0.6.0 does not say, and reserves the name.
       listing[ns].is_unfinished_output =
-          uuid && link.set().MayBeUnfinishedOutput(name) &&
-          bson::Optional(info, "unfinishedOutput", bson::ToBool).value_or(true);
+          link.set().is_underway
+              ? uuid && link.set().MayBeUnfinishedOutput(name) &&
+                    bson::Optional(info, "unfinishedOutput", bson::ToBool).value_or(true)
+              : bson::IsTruthy(listing[ns].options["temp"]);
     });
   }
   if (stores_views) AddStoredViews(link, scope, listing);
@@ -385,6 +420,19 @@ void Create(Link& target, const Namespace& ns, bson::View options) {
   target.Change(ns.database, create);
 }
 
+void PutBack(Link& target, const Adopted& adopted) {
+  const Namespace ns = Namespace::Parse(adopted.ns);
+  try {
+    Create(target, ns, adopted.options);
+  } catch (const Error& error) {
+    if (error.code() != Code::kNamespaceExists) throw;
+  }
+  if (adopted.indexes.empty() || target.HasMatch(ns, {})) return;  // An application uses it.
+  Indexes indexes;
+  std::ranges::transform(adopted.indexes, std::back_inserter(indexes), ToCreate);
+  CreateIndexes(target, ns, "", indexes);
+}
+
 // A drop that is on its way to MongoDB would outlast a lift. So the collection first takes a name
 // that no application writes, and the guard of its drop comes after that.
 void DropCopy(Link& target, const std::string& ns, const Listed& copy) {
@@ -407,21 +455,18 @@ void DropCopy(Link& target, const std::string& ns, const Listed& copy) {
 }
 
 void CheckKind(const std::string& ns, const Listed& original) {
-  for (const char* option : {"capped", "timeseries", "clusteredIndex", "encryptedFields"}) {
-    if (!original.is_view && bson::IsTruthy(original.options[option])) {
-      throw Halt("{} has the option {}, which a mirror cannot carry", ns, option);
-    }
-  }
+  if (const auto option = SpecialKind(original))
+    throw Halt("{} has the option {}, which a mirror cannot carry", ns, *option);
 }
 
-Matched MatchCollections(const Listing& originals, Link& target, const Scope& scope,
+Matched MatchCollections(const Listing& originals, Link& target, const Control& control,
                          const std::vector<Pair>& known, std::set<std::string>& names,
                          const MatchHooks& hooks) {
-  return Matcher(originals, target, scope, names, hooks).Run(known);
+  return Matcher(originals, target, control, names, hooks).Run(known);
 }
 
 bool MayAdopt(const Listed& original, const Listed& copy) {
-  return original.is_view == copy.is_view &&
+  return original.is_view == copy.is_view && !SpecialKind(copy) &&
          (!copy.is_view || SameView(original.options, copy.options));
 }
 
@@ -461,34 +506,38 @@ std::string DescribeUnequal(const Namespace& ns, std::string_view index) {
                      index, ns.Full());
 }
 
-Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const std::string& uuid,
-                     const IndexRules& rules) {
-  constexpr int kMostRounds = 4;  // Create, prepare, make unique, and find nothing left.
+void AwaitBuilds(Link& target, const Namespace& ns) {
   constexpr auto kBuildPoll = std::chrono::milliseconds(100);
+  while (IsBuilding(target, ns)) std::this_thread::sleep_for(kBuildPoll);
+}
+
+void MatchIndexes(Link& source, Link& target, const Namespace& ns, const std::string& uuid,
+                  const IndexRules& rules, const std::function<void(const Indexes&)>& save) {
+  constexpr int kMostRounds = 4;  // Create, prepare, make unique, and find nothing left.
   // A build outlives the process that asked for it, and the source may have dropped its index
   // since. In a shared collection it is a plain one, which would stay anyway.
-  while (!rules.shared && IsBuilding(target, ns)) std::this_thread::sleep_for(kBuildPoll);
+  if (!rules.shared) AwaitBuilds(target, ns);
   const Indexes originals = ListCommittedIndexes(source, ns);
   for (int round = 0; round < kMostRounds; ++round) {
-    const IndexSteps steps =
+    IndexSteps steps =
         PlanIndexes(originals, ListIndexes(target, ns, Finished::kOnTheLeader), rules);
+    for (const bson::View index : steps.create) {
+      if (rules.only_add && !index["expireAfterSeconds"].missing() && !MayExpire(target, ns, rules))
+        steps.unequal.emplace(ToString(Field(index, "name")));
+    }
     if (!steps.unequal.empty()) {
       Fail(Code::kIndexNotFound, "{}: make it the same in both",
            DescribeUnequal(ns, *steps.unequal.begin()));
     }
-    if (steps.empty()) return steps.held_expiry;
+    if (round == 0 && !steps.held_expiry.empty()) save(steps.held_expiry);
+    if (steps.empty()) return;
     for (const std::string& name : steps.drop) {
       target.Change(ns.database, Command("dropIndexes", ns.collection).Add("index", name), uuid);
     }
     for (const bson::Document& index : steps.modify) {
       target.Change(ns.database, Command("collMod", ns.collection).Add("index", index), uuid);
     }
-    if (steps.create.empty()) continue;
-    bson::Builder create = Command("createIndexes", ns.collection);
-    if (!target.set().is_underway) create.Add("commitQuorum", "majority");  // Its default is all.
-    create.OpenArray("indexes");
-    for (const bson::Document& index : steps.create) create.Push(index);
-    target.Change(ns.database, create.Close(), uuid);
+    CreateIndexes(target, ns, uuid, steps.create);
   }
   Fail(Code::kIndexOptionsConflict, "the target does not keep them as they were given");
 }

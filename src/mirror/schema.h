@@ -39,6 +39,8 @@ enum class Finished { kInTheSet, kOnTheLeader };
 Indexes ListIndexes(Link& link, const Namespace& ns, Finished finished);
 
 void Create(Link& target, const Namespace& ns, bson::View options);
+// Once its copy is dropped. It may be repeated.
+void PutBack(Link& target, const Adopted& adopted);
 // Of a collection or a view of the mirror's. What an application has written to it, after a lift by
 // hand, is never lost.
 void DropCopy(Link& target, const std::string& ns, const Listed& copy);
@@ -48,17 +50,19 @@ void CheckKind(const std::string& ns, const Listed& original);
 struct MatchHooks {
   std::function<void(const std::string& ns)> on_move;  // Before a collection loses that name.
   std::function<void()> save_names;                    // Before any new name is used.
+  // Before it takes over what the target has under an original's name.
+  std::function<void(const std::string& ns, const Listed& copy)> on_adopt;
 };
 struct Matched {
-  // With only their names, UUIDs and `shared` set. A new one must be saved before it gets a
-  // document.
+  // With only their names, UUIDs, `shared` and `found` set. A new one must be saved before it gets
+  // a document.
   std::vector<Pair> pairs;
   bool postponed = false;  // MongoDB changes no options of a collection during a build.
 };
 // Drops, renames, creates and alters, but only the copies of `known` and what has one of `names`.
 // It adds the originals' names to those. With `where` it only creates, and throws Halt if one of
 // `known` was dropped or renamed.
-Matched MatchCollections(const Listing& originals, Link& target, const Scope& scope,
+Matched MatchCollections(const Listing& originals, Link& target, const Control& control,
                          const std::vector<Pair>& known, std::set<std::string>& names,
                          const MatchHooks& hooks);
 // Whether the mirror may take over what the target has under an original's name, if it is empty.
@@ -74,9 +78,10 @@ bool IsOwnView(const Contents& contents, const std::string& ns);
 // Drops those that the source no longer has. Returns whether there was none. `uuid` is the copy's.
 bool DropStaleIndexes(Link& source, Link& target, const Namespace& ns, const std::string& uuid,
                       const IndexRules& rules);
-// Waits until the indexes are built. Returns IndexSteps::held_expiry.
-Indexes MatchIndexes(Link& source, Link& target, const Namespace& ns, const std::string& uuid,
-                     const IndexRules& rules);
+// Waits until the indexes are built. `save` first gets any IndexSteps::held_expiry.
+void MatchIndexes(Link& source, Link& target, const Namespace& ns, const std::string& uuid,
+                  const IndexRules& rules, const std::function<void(const Indexes&)>& save = {});
+void AwaitBuilds(Link& target, const Namespace& ns);
 std::string DescribeUnequal(const Namespace& ns, std::string_view index);
 
 // Whether the source has a build that might commit after its writes are blocked, or a large

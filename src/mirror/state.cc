@@ -27,7 +27,6 @@ void Fields(Control& control, auto&& field) {
   field("longestPause", control.longest_pause_ms);
   field("blocksSource", control.nameless_block);
   field("failure", control.failure);
-  field("beganAt", control.began_at);
   field("agreedAt", control.agreed_at);
   field("reported", control.reported);
   field("removed", control.removed);
@@ -36,13 +35,28 @@ void Fields(Control& control, auto&& field) {
 namespace {
 
 constexpr std::string_view kLatest = "latest";  // An earlier control record has its mirror's id.
+constexpr int kWriteBits = 40;                  // Of a session's numbers, below the epoch.
 constexpr std::string_view kTakenOver = "another process has taken this mirror over";
 
 template <class Record>
 std::string KeyOf(const std::string& id) {
-  return id + (std::is_same_v<Record, Contents> ? "/contents"
-               : std::is_same_v<Record, Status> ? "/status"
-                                                : "/checkpoint");
+  return id + (std::is_same_v<Record, Contents>     ? "/contents"
+               : std::is_same_v<Record, Status>     ? "/status"
+               : std::is_same_v<Record, Adopted>    ? "/adopted/"
+               : std::is_same_v<Record, HeldExpiry> ? "/expiry/"
+                                                    : "/checkpoint");
+}
+
+bson::Document KeysFrom(std::string_view start) {
+  bson::Builder filter;
+  return filter.Open("_id").Add("$regex", fmt::format("^{}", start)).Close().Finish();
+}
+
+std::string SessionOf(const Control& control, size_t session) {
+  CHECK(session < kSessions);
+  std::string uuid;
+  for (const size_t half : {0, 1}) PutFixed(uuid, Checksum(control.id, 2 * session + half));
+  return uuid;
 }
 
 std::vector<Control> FindControls(Link& target, bson::View filter, std::string_view level) {
@@ -120,9 +134,7 @@ Control Reload(Link& target, const std::string& id) {
 }
 
 void Forget(Link& target, const std::string& id) {
-  for (const std::string& key : {KeyOf<Contents>(id), KeyOf<Checkpoint>(id), KeyOf<Status>(id)}) {
-    DeleteRecord(target, Command("_id", key).Finish());
-  }
+  while (DeleteRecord(target, KeysFrom(id + "/"))) continue;
   DeleteRecord(target, Command("_id", kLatest).Add("mirror", id).Finish());
 }
 
@@ -144,21 +156,31 @@ void SaveRecord(Link& target, const std::string& id, const Record& record) {
 }
 
 template <class Record>
-void SaveOwnRecord(Link& target, const Control& own, const Record& record) {
-  bson::Builder filter = Command("_id", KeyOf<Record>(own.id));
+void SaveOwnRecord(Link& target, const Control& own, const Record& record,
+                   std::string_view collection) {
+  bson::Builder filter = Command("_id", KeyOf<Record>(own.id).append(collection));
   filter.Open("epoch").Open("$not").Add("$gt", own.epoch).Close().Close();
   const bson::Document stamped = Command("epoch", own.epoch).AddAll(Encode(record)).Finish();
   if (!ReplaceRecord(target, filter.Finish(), stamped, true)) throw Halt("{}", kTakenOver);
 }
 
+template <class Record>
+std::vector<Record> LoadRecords(Link& target, const std::string& id) {
+  return FindRecords<Record>(target, KeysFrom(KeyOf<Record>(id)));
+}
+
+template std::vector<Adopted> LoadRecords(Link&, const std::string&);
+template std::vector<HeldExpiry> LoadRecords(Link&, const std::string&);
 template Contents LoadRecord(Link&, const std::string&);
 template Checkpoint LoadRecord(Link&, const std::string&);
 template Status LoadRecord(Link&, const std::string&);
 template void SaveRecord(Link&, const std::string&, const Contents&);
 template void SaveRecord(Link&, const std::string&, const Checkpoint&);
 template void SaveRecord(Link&, const std::string&, const Status&);
-template void SaveOwnRecord(Link&, const Control&, const Contents&);
-template void SaveOwnRecord(Link&, const Control&, const Checkpoint&);
+template void SaveOwnRecord(Link&, const Control&, const Contents&, std::string_view);
+template void SaveOwnRecord(Link&, const Control&, const Checkpoint&, std::string_view);
+template void SaveOwnRecord(Link&, const Control&, const Adopted&, std::string_view);
+template void SaveOwnRecord(Link&, const Control&, const HeldExpiry&, std::string_view);
 
 // MongoDB forgets a session after half an hour, and its fence with it.
 void Authorize(Link& target, const Control& control) {
@@ -183,11 +205,19 @@ void CheckGuard(Link& target, const Control& control) {
 }
 
 void TakeSession(Link& target, const Control& control, size_t session) {
-  CHECK(session < kSessions);
-  std::string uuid;
-  for (const size_t half : {0, 1}) PutFixed(uuid, Checksum(control.id, 2 * session + half));
-  target.JoinSession(uuid, control.epoch << kWriteBits);
+  target.JoinSession(SessionOf(control, session), control.epoch << kWriteBits);
   Fence(target);
+}
+
+void EndTransactions(Link& target, const Control& control) {
+  if (target.set().is_underway) return;
+  bson::Builder kill;
+  kill.OpenArray("killSessions");
+  for (size_t session = 0; session < kSessions; ++session)
+    kill.PushOpen()
+        .Add("id", bson::Binary{SessionOf(control, session), client::kUuidSubtype})
+        .Close();
+  target.Run("admin", kill.Close().Finish());
 }
 
 void Fence(Link& target) {

@@ -67,7 +67,6 @@ struct Control {
   int64_t longest_pause_ms = 0;
   bool nameless_block = false;  // Release 0.6.0 may have blocked the source, with no hold.
   std::string failure;          // Of the last finish.
-  uint64_t began_at = 0;        // The source's cluster time.
   uint64_t agreed_at = 0;       // The target's cluster time.
   bool reported = false;        // `finish` has said that it passed.
   bool removed = false;         // The source's copy may be gone.
@@ -100,18 +99,24 @@ template <class Record>
 void SaveRecord(Link& target, const std::string& id, const Record& record);
 // For the process that took `own`. Throws Halt if a later one has saved that record.
 template <class Record>
-void SaveOwnRecord(Link& target, const Control& own, const Record& record);
+void SaveOwnRecord(Link& target, const Control& own, const Record& record,
+                   std::string_view collection = "");
+
+// For Adopted and HeldExpiry, of which each collection may have one.
+template <class Record>
+std::vector<Record> LoadRecords(Link& target, const std::string& id);
 
 // All processes of a mirror write through the same few sessions, each epoch with greater numbers.
 // So once a later one has written in a session, either kind of server refuses an earlier one's.
 inline constexpr size_t kSessions = 9;
-inline constexpr int kWriteBits = 40;  // Of those numbers, below the epoch.
 // Gives the link the pass of the control's epoch.
 void Authorize(Link& target, const Control& control);
 // Moves the link to one of the sessions, and fences it.
 void TakeSession(Link& target, const Control& control, size_t session);
 // After it, no earlier write of the link's session takes effect.
 void Fence(Link& target);
+// Ends the transactions that a killed process has left in MongoDB. They hold their documents.
+void EndTransactions(Link& target, const Control& control);
 // Throws Halt unless the target's block, if it has one, still has the control's epoch.
 void CheckGuard(Link& target, const Control& control);
 // Throws Halt unless `now` still lets the process that took `own` write.

@@ -14,6 +14,7 @@ class Throttle {
   // 0 is unlimited.
   explicit Throttle(int64_t rate) : rate_(rate) {}
 
+  int64_t rate() const { return rate_; }
   // How many to read at once, of the `wanted`.
   size_t Portion(size_t wanted) const {
     constexpr int64_t kPortionsPerSecond = 50;

@@ -135,6 +135,9 @@ void TryDefinitions(Link& source, Link& target, const Listing& originals,
     std::set<std::string> refusals = trials.RefusalsOf(original);
     if (refusals.empty()) refusals.insert(RefusalOf([&] { CheckKind(ns, original); }));
     refusals.insert(RefusalOf([&] { catalog::CheckNamespace(ns); }));
+    if (!target.set().is_underway &&
+        Namespace::Parse(ns).collection.find(".system.") != std::string::npos)
+      refusals.emplace("MongoDB takes no name with .system. in it");
     refusals.erase("");
     if (!refusals.empty()) {
       add(fmt::format("{}: {}", ns, fmt::join(refusals, "; ")),

@@ -7,22 +7,21 @@
 
 #include "auth/dumped_user.h"
 #include "bson/fields.h"
+#include "mirror/login.h"
 
 namespace underway::mirror {
 namespace {
 
 using bson::Field;
 
-std::string LoginOf(const Link& link) {
-  return auth::User::Id(link.topology()->uri().auth_database, link.topology()->uri().user);
-}
-
 std::map<std::string, bson::Document> ListUsers(Link& link) {
   bson::Builder find = Command("find", "system.users");
   find.Open("readConcern").Add("level", "majority").Close();
   std::map<std::string, bson::Document> users;
-  link.ForEach("admin", find.Finish(),
-               [&](bson::View user) { users.emplace(ToString(Field(user, "_id")), user); });
+  link.ForEach("admin", find.Finish(), [&](bson::View user) {
+    users.emplace(ToString(Field(user, "_id")),
+                  link.set().is_underway ? bson::Document(user) : AsUnblocked(user));
+  });
   return users;
 }
 
@@ -107,38 +106,32 @@ bool ServesOtherData(bson::View copy, const Set& source, const Set& target, cons
   });
 }
 
-// By its privileges, since a custom role can grant or inherit that one.
-bool PassesBlock(Link& mongodb, bson::View user) {
-  bson::Builder ask;
-  ask.Open("usersInfo").Add("user", user["user"]).Add("db", user["db"]).Close();
-  const bson::Document reply = mongodb.Run("admin", ask.Add("showPrivileges", true).Finish());
-  for (const bson::Element& found : ToArray(Field(reply, "users"))) {
-    for (const bson::Element& right : ToArray(Field(ToDocument(found), "inheritedPrivileges"))) {
-      for (const bson::Element& action : ToArray(Field(ToDocument(right), "actions"))) {
-        const std::string_view name = ToString(action);
-        if (name == "bypassWriteBlockingMode" || name == "anyAction") return true;
-      }
-    }
-  }
-  return false;
+// As documents, since no command on users can be in a transaction. See Link::GuardWrites.
+void WriteInMongoDb(Link& target, std::string_view verb, std::string_view statements) {
+  client::ThrowIfFailed(
+      target.WriteEach(verb, {"admin", "system.users"}, {std::string(verb) + "s", statements}));
 }
 
 void DropUser(Link& target, const std::string& id) {
+  if (!target.set().is_underway) {
+    bson::Builder statement = Command("q", Command("_id", id).Finish());
+    return WriteInMongoDb(target, "delete", statement.Add("limit", 1).FinishBytes());
+  }
   const Namespace user = Namespace::Parse(id);
   bson::Builder drop = Command("dropUser", user.collection);
   target.Change(user.database, drop);
 }
 
 void PutInMongoDb(Link& target, const std::vector<bson::Document>& users) {
-  bson::Builder update = Command("update", "system.users");
-  update.Add("bypassDocumentValidation", true).OpenArray("updates");
+  std::string statements;
   for (const bson::Document& user : users) {
-    update.PushOpen().Open("q").Add("_id", user["_id"]).Close().Open("u").Add("$set", user);
+    bson::Builder update(std::move(statements));
+    update.Open("q").Add("_id", user["_id"]).Close().Open("u").Add("$set", user);
     update.Open("$setOnInsert")
         .Add("userId", bson::Binary{auth::RandomUserId(), client::kUuidSubtype});
-    update.Close().Close().Add("upsert", true).Close();
+    statements = update.Close().Close().Add("upsert", true).FinishBytes();
   }
-  target.Change("admin", update.Close());
+  WriteInMongoDb(target, "update", statements);
 }
 
 // A user that is changed keeps its UUID, and so its logins.
@@ -241,7 +234,7 @@ std::vector<std::string> UnblockedUsers(Link& source) {
   std::vector<std::string> ids;
   if (source.set().is_underway) return ids;
   for (const auto& [id, user] : ListUsers(source)) {
-    if (id != LoginOf(source) && PassesBlock(source, user)) ids.push_back(id);
+    if (PassesBlock(source, user)) ids.push_back(id);
   }
   return ids;
 }

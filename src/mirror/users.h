@@ -34,7 +34,7 @@ std::vector<std::string> MatchUsers(Link& source, Link& target, const Control& c
 
 void DropUsers(Link& target, const std::set<std::string>& ids);
 
-// Those of a MongoDB set, besides the link's own, whose writes pass its block.
+// Those of a MongoDB set whose writes would pass its block after a finish.
 std::vector<std::string> UnblockedUsers(Link& source);
 
 }  // namespace underway::mirror

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "bson/compare.h"
-#include "bson/fields.h"
 #include "mirror/schema.h"
 #include "mirror/users.h"
 
@@ -48,48 +47,6 @@ std::optional<std::string> OtherData(Link& link, const Scope& scope) {
   return std::nullopt;
 }
 
-// An application's pool keeps its connections while it is idle. An operator's shell does not count.
-bool IsConnectedUnderLogin(Link& source) {
-  if (source.topology()->uri().user.empty()) return false;
-  bson::Builder own = Command("aggregate", 1);
-  own.Add("cursor", bson::View()).OpenArray("pipeline");
-  own.PushOpen().Open("$currentOp").Add("idleConnections", true).Close().Close();
-  // A set that does not enforce logins lists everybody's.
-  own.PushOpen().Open("$match").Add("effectiveUsers.user", source.topology()->uri().user);
-  own.Close().Close();
-  bool found = false;
-  source.ForEach("admin", own.Close().Finish(), [&](bson::View client) {
-    const std::string_view name = bson::Optional(client, "appName", bson::ToString).value_or("");
-    found |= !name.starts_with("underway ") && !name.starts_with("mongosh");
-  });
-  return found;
-}
-
-// The oplog names the user of each retryable write and transaction. Those of mirrors have greater
-// numbers than any driver's.
-bool WritesUnderLogin(Link& source, const Control& control) {
-  constexpr uint64_t kMinute = uint64_t{60} << 32;
-  if (source.topology()->uri().user.empty() || control.began_at == 0) return false;
-  bson::Builder own = Command("aggregate", 1);
-  own.Open("cursor")
-      .Close()
-      .OpenArray("pipeline")
-      .PushOpen()
-      .Open("$listLocalSessions")
-      .Close()
-      .Close();
-  own.Push(Command("$limit", 1).Finish()).Close();
-  bson::Builder writes;
-  source.ForEach("admin", own.Finish(), [&](bson::View session) {
-    writes.Add("lsid.uid", ToDocument(bson::Field(session, "_id"))["uid"]);
-  });
-  const uint64_t since = std::max(control.began_at, source.CommittedTime() - kMinute);
-  writes.Open("ts").Add("$gt", bson::Timestamp{since}).Close();
-  writes.Open("txnNumber").Add("$lt", int64_t{1} << kWriteBits).Close();
-  writes.Open("ns").Add("$regex", R"(^(?!config\.|admin\.[^$]))").Close();
-  return source.HasMatch({"local", "oplog.rs"}, writes.Finish());
-}
-
 void CheckMongoDbSource(Link& source, const Control& control, std::vector<Obstacle>& obstacles) {
   const auto add = [&](const char* risk, std::string problem, std::string_view remedy) {
     if (control.consents.contains(risk)) return;
@@ -111,10 +68,7 @@ void CheckMongoDbSource(Link& source, const Control& control, std::vector<Obstac
     }
   }
   if (control.consents.contains(kUnblockedUsers)) return;
-  std::vector<std::string> users = UnblockedUsers(source);
-  if (IsConnectedUnderLogin(source) || WritesUnderLogin(source, control))
-    users.emplace_back("the mirror's own, which another client uses");
-  if (!users.empty()) {
+  if (const std::vector<std::string> users = UnblockedUsers(source); !users.empty()) {
     add(kUnblockedUsers,
         fmt::format("MongoDB cannot stop these users, and what they write there after `mirror "
                     "finish` is lost: {}",

@@ -8,7 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 from bson import decode_iter
 from harness import BINARY, TIMEOUT, wait_until
 from known_bugs import known_bug
-from locked_set import key_flags
 from mirror_tools import BODY_OFFSET, watched_mirror
 from mongodb import MongoSet
 from relay import relay
@@ -55,17 +54,6 @@ def test_a_block_that_reaches_mongodb_late_is_void(make_set, make_mirror):
         mirror.try_finish()
         failed.set()
     assert writers(old)
-
-
-@known_bug("KB1194", "an application under the mirror's login is not seen until it connects")
-def test_the_mirrors_own_login_cannot_write_after_the_finish(make_set, make_mirror, tmp_path):
-    old = make_set(1, ["--keyFile", key_flags(tmp_path / "key")[1]], kind=MongoSet)
-    new = make_set(1, name="new")
-    old.new_client().admin.command("createUser", "ops", pwd="secret", roles=["root"])
-    old.client_options |= {"username": "ops", "password": "secret"}
-    uris = (old.uri.replace("://", "://ops:secret@"), new.uri)
-    make_mirror(old, new, uris=uris).start().following().try_finish()
-    assert len(writers(old, new)) == 1
 
 
 @known_bug("KB1257", "MongoDB's block fails a statement that began after the last look")

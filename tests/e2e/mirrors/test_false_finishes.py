@@ -132,38 +132,6 @@ def test_check_names_every_user_whom_mongodb_does_not_block(make_set, make_mirro
     assert ": admin.granted, admin.inherited, admin.root, admin.system\n" in output
 
 
-def test_so_does_it_name_an_idle_application_under_the_mirrors_login(
-    make_set, make_mirror, tmp_path
-):
-    source = make_set(1, ["--keyFile", key_flags(tmp_path / "key")[1]], kind=MongoSet)
-    target = make_set(1, name="new")
-    source.new_client().admin.command("createUser", "ops", pwd="secret", roles=["root"])
-    source.client_options |= SHELL | {"username": "ops", "password": "secret"}
-    uris = (source.uri.replace("://", "://ops:secret@"), target.uri)
-    mirror = make_mirror(source, target, uris=uris).start().following()
-    source.client.shop.c.find_one()
-    with source.new_client(appname="invoicing") as application:
-        application.shop.c.find_one()
-        assert "the mirror's own" in fails(mirror, "finish")
-    mirror.command("finish")
-
-
-def test_an_application_that_shares_the_mirrors_login_needs_consent(
-    make_set, make_mirror, tmp_path
-):
-    source = make_set(1, ["--keyFile", key_flags(tmp_path / "key")[1]], kind=MongoSet)
-    target = make_set(1, name="new")
-    source.new_client().admin.command("createUser", "ops", pwd="secret", roles=["root"])
-    source.client_options |= SHELL | {"username": "ops", "password": "secret"}
-    uris = (source.uri.replace("://", "://ops:secret@"), target.uri)
-    mirror = make_mirror(source, target, uris=uris).start().following()
-    source.client.shop.c.insert_one({})
-    assert "the mirror's own" in fails(mirror, "finish")
-    source.client.shop.c.insert_one({})
-    mirror.command("finish", "--accept", "unblocked-users")
-    assert_equal(mirror)
-
-
 def test_finish_waits_for_a_map_reduce_that_writes(make_set, make_mirror):
     """KB1596"""
     source, target = make_set(1, kind=MongoSet), make_set(1, name="new")

@@ -1,7 +1,7 @@
 """A move of one firm beside changes of either set's collections and views."""
 
 import pytest
-from mirror_tools import BLOCKED, documents
+from mirror_tools import BLOCKED, documents, watched_mirror
 from refusals import refused
 from write_blocks import fails, move
 
@@ -124,3 +124,51 @@ def test_a_discard_adds_no_expiry(sets, make_mirror, renamed):
     assert "at_1" not in indexes
     assert ("shop.c may not be unique" in said) == renamed
     assert indexes["firm_1__id_1"].get("unique", False) != renamed
+
+
+@pytest.mark.parametrize("unique", [True, False])
+def test_an_empty_collections_index_is_matched_under_any_name(sets, make_mirror, unique):
+    """KB1599"""
+    old, new = (each.client.shop for each in sets)
+    old.c.create_index(["firm", "_id"], unique=True)
+    new.c.create_index(["firm", "_id"], unique=unique, name="other")
+    if unique:
+        move(make_mirror, *sets, *WHERE)
+        assert list(new.c.index_information()) == ["_id_", "other"]
+    else:
+        assert "firm_1__id_1" in fails(make_mirror(*sets, *WHERE), "check", *WHERE)
+
+
+@pytest.mark.parametrize("case", ["found empty", "made and used", "collMod"])
+def test_an_expiry_that_the_source_gains_during_a_move_stops_it(sets, make_mirror, case):
+    """KB1625"""
+    old, new = (each.client.shop for each in sets)
+    if case == "found empty":
+        new.create_collection("c")
+    if case == "collMod":
+        old.c.create_index("at")
+    mirror = make_mirror(*sets, *WHERE).start().following()
+    if case == "made and used":
+        new.c.insert_one({"firm": 7})
+    if case == "collMod":
+        old.command("collMod", "c", index={"name": "at_1", "expireAfterSeconds": 60})
+    else:
+        old.c.create_index("at", expireAfterSeconds=60)
+    assert "differ in the index at_1" in fails(mirror, "finish")
+    assert "expireAfterSeconds" not in new.c.index_information().get("at_1", {})
+
+
+def test_a_collection_that_a_move_makes_has_its_expiry_before_its_documents(sets, make_mirror):
+    """KB1625"""
+    old, new = (each.client.shop for each in sets)
+    old.c.create_index("at", expireAfterSeconds=60)
+    seen = []
+
+    def before(command):
+        if command.get("find") == "c" and not seen:
+            seen.append(new.c.index_information())
+            new.c.insert_one({"firm": 7})
+
+    with watched_mirror(make_mirror, *sets, before, *WHERE) as mirror:
+        mirror.finish()
+    assert seen == [old.c.index_information()]

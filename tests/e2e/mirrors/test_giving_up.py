@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from bson import decode_iter
-from harness import underway
+from harness import TIMEOUT, underway
 from mirror_tools import BODY_OFFSET, assert_equal, contents
 from mongodb import MongoSet
 from relay import relay, reply_to
@@ -70,6 +70,7 @@ def test_an_operator_can_vouch_for_a_block_that_is_older_than_the_oplog(old, new
     # As it looks to a leader that joined after the move.
     old.client.admin.underway_mirror.update_one({"_id": "pause"}, {"$set": {"holds.0.stoodAt": 1}})
     new.client.shop.c.insert_one({})
+    make_mirror(new, old).command("check", "--accept", "unknown-block")  # KB1604
     assert "--accept unknown-block" in fails(make_mirror(new, old), "check")
     assert_equal(move(make_mirror, new, old, "--accept", "unknown-block"))
     assert writers(old, new) == [old]
@@ -324,3 +325,48 @@ def test_a_way_back_that_is_stopped_leaves_no_transaction_open(make_set, make_mi
         new.client.shop.c.update_one({}, {"$set": {"n": 1}})
         assert back.exit_code() == 0
     assert old.client.admin.command("serverStatus")["transactions"]["currentOpen"] == 0
+
+
+def test_abort_ends_the_transaction_of_a_way_back_that_was_killed(make_set, make_mirror):
+    """KB1593"""
+    old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
+    move(make_mirror, old, new)
+    killed = threading.Event()
+
+    def answer(request, forward):
+        reply, command = forward(request), next(decode_iter(request[BODY_OFFSET:]))
+        if command.get("startTransaction") and command.get("update") == "c":
+            back.kill()
+            return killed.set()
+        return reply
+
+    with relay(old.members[0], answer) as address:
+        uris = (new.uri, f"mongodb://{address}/?directConnection=true")
+        back = make_mirror(new, old, uris=uris).start().following()
+        new.client.shop.c.update_one({}, {"$set": {"n": 1}})
+        assert killed.wait(TIMEOUT)
+    make_mirror(new, old).command("abort")
+    assert old.client.admin.command("serverStatus")["transactions"]["currentOpen"] == 0
+
+
+def test_a_copy_that_is_kept_in_the_middle_of_its_builds_expires(make_set, make_mirror):
+    """KB1629"""
+    source, target = make_set(1, name="old"), make_set(1, kind=MongoSet)
+    source.client.shop.c.create_index("at", expireAfterSeconds=3600)
+    killed = threading.Event()
+
+    def answer(request, forward):
+        reply = forward(request)
+        if next(decode_iter(request[BODY_OFFSET:])).get("createIndexes") == "c":
+            mirror.kill()
+            return killed.set()
+        return reply
+
+    with relay(target.members[0], answer) as address:
+        uris = (source.uri, f"mongodb://{address}/?directConnection=true")
+        mirror = make_mirror(source, target, uris=uris)
+        mirror.start()
+        assert killed.wait(TIMEOUT)
+    make_mirror(source, target).command("abort", "--forget")
+    assert contents(target.client.shop) == contents(source.client.shop)

@@ -168,3 +168,26 @@ def test_a_way_backs_late_drop_leaves_live_mongodb_alone(make_set, make_mirror):
         network.deliver()
         assert back.exit_code() == 1
     assert old.client.shop.c.count_documents({}) == 2
+
+
+@pytest.mark.parametrize("change", ["updateUser", "dropUser"])
+def test_a_way_backs_late_change_leaves_live_mongodbs_users_alone(make_set, make_mirror, change):
+    """KB1251"""
+    old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
+    old.client.shop.command("createUser", "app", pwd="x", roles=["read"])
+    move(make_mirror, old, new)
+    before = old.client.admin.system.users.find_one()
+
+    def answer(request, forward):
+        command = next(decode_iter(request[BODY_OFFSET:]))
+        if "dropUser" in command or "system.users" in map(command.get, ("update", "delete")):
+            lift_by_hand(old)
+        return forward(request)
+
+    with relay(old.members[0], answer) as address:
+        uris = (new.uri, f"mongodb://{address}/?directConnection=true")
+        back = make_mirror(new, old, uris=uris).start().following()
+        new.client.shop.command(change, "app", **({"pwd": "y"} if change == "updateUser" else {}))
+        assert back.exit_code() == 1
+    assert old.client.admin.system.users.find_one() == before

@@ -596,13 +596,15 @@ def test_bad_requests_get_a_clear_error(make_set, target, make_mirror):
     for flags, naming in [
         (["run", "--db", "admin"], "cannot be mirrored"),
         (["run", "--db", "shop.c"], "not a collection"),
+        (["check", "--db", "a/b"], "a database name"),
+        (["finish", "--db", "local"], "cannot be mirrored"),
         (["run", "--where", "{}"], "one equality"),
         (["run", "--where", '{"firm": {"$gt": 1}}'], "one equality"),
         (["finish"], "nothing is being mirrored"),
         (["abort"], "nothing is being mirrored"),
     ]:
         result = mirror.command(*flags, check=False)
-        assert result.returncode == 1 and naming in result.stderr
+        assert result.returncode == (2 if len(flags) > 1 else 1) and naming in result.stderr
     same = underway("mirror", "run", "--from", target.uri, "--to", target.uri, check=False)
     assert "the same set" in same.stderr
     assert target.client.list_database_names() == []

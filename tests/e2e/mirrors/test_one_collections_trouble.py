@@ -2,9 +2,11 @@
 
 import contextlib
 import struct
+import threading
 
 import bson
 import pytest
+from bson import decode_iter
 from bson.raw_bson import RawBSONDocument
 from harness import BINARY, wait_until
 from mirror_tools import BODY_OFFSET, assert_equal, watched_mirror
@@ -204,3 +206,65 @@ def test_more_refusals_than_can_be_listed_are_no_conflict(make_set, make_mirror)
     back = make_mirror(new, old)
     back.start().following().finish()
     assert_equal(back)
+
+
+def test_a_large_collection_that_is_always_replaced_holds_up_no_finish(make_set, make_mirror):
+    """KB1154"""
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    client, lock, rounds = source.client, threading.Lock(), []
+    client.staging.c.insert_many({} for _ in range(20_001))
+
+    def replace():
+        client.staging.c.aggregate([{"$out": "report"}])
+        rename = {"renameCollection": "staging.report", "to": "shop.report", "dropTarget": True}
+        return client.admin.command(rename, check=False)["ok"]
+
+    def before(command):
+        with lock:
+            if command.get("find") == "report" and len(rounds) < 60:
+                rounds.append(replace())
+
+    with watched_mirror(make_mirror, source, target, before, "--db", "shop") as mirror:
+        replace()
+        mirror.finish()
+    assert not all(rounds)  # The pause has stopped that program.
+
+
+def test_one_that_is_too_large_for_the_pause_fails_the_finish_by_name(make_set, make_mirror):
+    """KB1154"""
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    shop = source.client.shop
+    shop.c.insert_one({})
+
+    def answer(request, forward):
+        command = next(decode_iter(request[BODY_OFFSET:]))
+        if command.get("count") == "report":
+            return reply_to(request, {"n": 1_000_000, "ok": 1})
+        if command.get("find") == "report":
+            shop.command("aggregate", "c", pipeline=[{"$out": "report"}], cursor={}, check=False)
+        return forward(request)
+
+    with relay(source.members[0], answer) as address:
+        uris = (f"mongodb://{address}/?directConnection=true", target.uri)
+        with contextlib.closing(make_mirror(source, target, uris=uris)) as mirror:
+            mirror.start().following()
+            shop.report.insert_one({})
+            assert "shop.report is replaced faster" in fails(mirror, "finish")
+    shop.c.insert_one({})
+
+
+def test_check_names_what_a_mongodb_target_cannot_make_or_use(make_set, make_mirror):
+    """KB1628"""
+    source, target = make_set(1, name="old"), make_set(1, kind=MongoSet)
+    kinds = {
+        "capped": {"capped": True, "size": 4096},
+        "series": {"timeseries": {"timeField": "at"}},
+        "clustered": {"clusteredIndex": {"key": {"_id": 1}, "unique": True}},
+    }
+    for name, options in kinds.items():
+        target.client.shop.create_collection(name, **options)
+    names = [*kinds, "app.system.logs"]
+    for name in names:
+        source.client.shop[name].insert_one({})
+    said = fails(make_mirror(source, target), "check")
+    assert [name for name in names if f"shop.{name}" in said] == names

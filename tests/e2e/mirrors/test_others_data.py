@@ -1,13 +1,17 @@
 """A mirror destroys only what is its own."""
 
+import contextlib
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import TIMEOUT
-from mirror_tools import BLOCKED
-from mongodb import MongoSet
+from mirror_tools import BLOCKED, contents, watched_mirror
+from mongodb import WITH_FAIL_POINTS, MongoSet, fail_point
 from refusals import refused
 from relay import relay
+from replica_tools import running_out
+from write_blocks import move
 
 
 @pytest.mark.parametrize("end", ["finish", "discard"])
@@ -109,3 +113,63 @@ def test_a_report_may_replace_the_targets_own_collection(make_set, make_mirror):
     with refused(BLOCKED):
         shop.visits.aggregate([{"$out": "c"}])
     assert old.client.shop.list_collection_names() == ["c"]
+
+
+def test_a_way_back_leaves_out_a_running_out_onto_the_new_sets_own(make_set, make_mirror):
+    """KB1598"""
+    old, new = make_set(1, name="old"), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
+    new.client.shop.never.insert_one({})
+    move(make_mirror, old, new)
+    running_out(new.client.shop)
+    make_mirror(new, old).start().following()
+    assert old.client.shop.list_collection_names() == ["c"]
+
+
+@pytest.mark.parametrize("kind", [{"name": "new"}, {"kind": MongoSet}], ids=["underway", "mongodb"])
+def test_a_discard_leaves_what_the_target_had_under_the_same_names(make_set, make_mirror, kind):
+    """KB1603"""
+    source, target = make_set(1, name="old"), make_set(1, **kind)
+    old, new = source.client.shop, target.client.shop
+    for shop in (old, new):
+        shop.create_collection("paid", viewOn="payments")
+    old.refunds.insert_one({})
+    old.refunds.create_index("other")
+    old.invoices.insert_one({})
+    new.payments.insert_one({})
+    new.create_collection("refunds", validator={"number": {"$gt": 0}})
+    new.refunds.create_index("number", unique=True)
+    new.refunds.create_index("at", expireAfterSeconds=60)
+    before = contents(new)
+    mirror = make_mirror(source, target).start().following()
+    mirror.command("abort", "--discard", "--accept-data-loss")
+    assert contents(new) == before
+    assert not target.client.admin.underway_mirror.find_one({"ns": {"$exists": True}})
+
+
+def test_the_result_of_a_out_that_mongodbs_block_cut_short_is_left_out(make_set, make_mirror):
+    """KB1602"""
+    old, new = make_set(1, WITH_FAIL_POINTS, kind=MongoSet), make_set(1, name="new")
+    shop = old.client.shop
+    shop.c.insert_one({})
+    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as held:
+        reach = held.enter_context(fail_point(old, "hangWhileBuildingDocumentSourceOutBatch"))
+        outs = []
+
+        def before(command):
+            if command.get("global"):
+                outs.append(pool.submit(shop.c.aggregate, [{"$out": "report"}]))
+                reach()
+            elif (
+                "listCollections" in command
+                and old.client.config.user_writes_critical_sections.find_one()
+            ):
+                held.close()
+                outs[0].exception()
+
+        with watched_mirror(make_mirror, old, new, before) as mirror:
+            mirror.finish()
+    assert outs[0].exception().code == BLOCKED
+    assert len(shop.list_collection_names()) == 2
+    assert new.client.shop.list_collection_names() == ["c"]
+    move(make_mirror, new, old)

@@ -151,7 +151,7 @@ def test_a_change_of_indexes_that_mongodb_rolls_back_is_not_copied(make_set, mak
     assert target.client.shop.c.index_information()["number_1"]["unique"]
 
 
-@pytest.mark.parametrize("kind", ["build", "statement"])
+@pytest.mark.parametrize("kind", ["build", "statement", "retryable"])
 def test_a_finish_waits_for_what_mongodbs_block_would_cut_short(make_set, make_mirror, kind):
     """KB1257"""
     source, target = make_set(1, WITH_FAIL_POINTS, kind=MongoSet), make_set(1, name="new")
@@ -160,6 +160,8 @@ def test_a_finish_waits_for_what_mongodbs_block_would_cut_short(make_set, make_m
     point, work = {
         "build": ("hangAfterStartingIndexBuildUnlocked", lambda: c.create_index("n")),
         "statement": ("hangDuringBatchUpdate", lambda: c.update_many({}, {"$inc": {"n": 1}})),
+        # KB1627
+        "retryable": ("hangDuringBatchUpdate", lambda: c.update_one({}, {"$inc": {"n": 1}})),
     }[kind]
 
     def before(command):

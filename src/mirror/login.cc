@@ -1,0 +1,167 @@
+#include "mirror/login.h"
+
+#include <algorithm>
+
+#include "auth/dumped_user.h"
+#include "bson/fields.h"
+
+namespace underway::mirror {
+namespace {
+
+using bson::Field;
+
+constexpr std::string_view kMark = "underwayMirror";
+constexpr std::string_view kRoot = "root";
+// It goes with the stand-in, so that dropping that role locks nobody out.
+constexpr std::string_view kSpareKey = "userAdminAnyDatabase";
+constexpr std::string_view kBypass = "bypassWriteBlockingMode";
+constexpr Code kRoleExists{51002};
+
+using Roles = std::vector<bson::Document>;
+
+bson::Document Role(std::string_view name) {
+  return Command("role", name).Add("db", "admin").Finish();
+}
+
+auto Is(std::string_view name) {
+  return [name](bson::View role) {
+    return ToString(Field(role, "role")) == name && ToString(Field(role, "db")) == "admin";
+  };
+}
+
+Roles RolesOf(bson::View user) {
+  Roles roles;
+  for (const bson::Element& role : ToArray(Field(user, "roles")))
+    roles.emplace_back(ToDocument(role));
+  return roles;
+}
+
+Roles UnblockedRoles(bson::View user) {
+  Roles roles = RolesOf(user);
+  if (std::ranges::none_of(roles, Is(kRootsStandIn))) return roles;
+  const bson::Value mark = user[kMark];
+  if (mark.is(bson::Type::kDocument) && bson::IsTruthy(mark.AsView()["spareKey"]))
+    std::erase_if(roles, Is(kSpareKey));
+  std::erase_if(roles, Is(kRoot));
+  std::ranges::replace_if(roles, Is(kRootsStandIn), Role(kRoot));
+  return roles;
+}
+
+bson::Builder& AddRoles(bson::Builder& out, std::string_view field, const Roles& roles) {
+  out.OpenArray(field);
+  for (const bson::Document& role : roles) out.Push(role);
+  return out.Close();
+}
+
+// With those that they inherit.
+std::vector<bson::Document> PrivilegesOf(Link& link, const Roles& roles) {
+  bson::Builder ask;
+  AddRoles(ask, "rolesInfo", roles).Add("showPrivileges", true);
+  const bson::Document reply = link.Run("admin", ask.Finish());
+  std::vector<bson::Document> privileges;
+  for (const bson::Element& role : ToArray(Field(reply, "roles"))) {
+    for (const bson::Element& each : ToArray(Field(ToDocument(role), "inheritedPrivileges")))
+      privileges.emplace_back(ToDocument(each));
+  }
+  return privileges;
+}
+
+// The right `internal` lets a request ask to pass. The role is never dropped, since another
+// mirror's login may be about to take it.
+void DefineStandIn(Link& link) {
+  bson::Builder builder;
+  builder.OpenArray("privileges");
+  for (const bson::View privilege : PrivilegesOf(link, {Role(kRoot)})) {
+    builder.PushOpen().Add(Field(privilege, "resource")).OpenArray("actions");
+    for (const bson::Element& action : ToArray(Field(privilege, "actions")))
+      builder.Push(ToString(action) == kBypass ? "internal" : ToString(action));
+    builder.Close().Close();
+  }
+  builder.Close().OpenArray("roles").Close().Open("writeConcern").Add("w", "majority").Close();
+  const bson::Document definition = builder.Finish();
+  try {
+    link.Run("admin", Command("createRole", kRootsStandIn).AddAll(definition).Finish());
+  } catch (const Error& error) {
+    if (error.code() != kRoleExists) throw;
+    link.Run("admin", Command("updateRole", kRootsStandIn).AddAll(definition).Finish());
+  }
+}
+
+// None for a login that may not read them, which has neither role.
+std::vector<bson::Document> FindUsers(Link& link, bson::View filter) try {
+  std::vector<bson::Document> users;
+  if (link.set().is_underway || link.topology()->uri().user.empty()) return users;
+  link.Retry([&] {
+    users.clear();
+    link.ForEach("admin", Command("find", "system.users").Add("filter", filter).Finish(),
+                 [&](bson::View user) { users.emplace_back(user); });
+  });
+  return users;
+} catch (const Error& error) {
+  if (error.code() != Code::kUnauthorized) throw;
+  return {};
+}
+
+// False if its roles or its mark have changed since it was read.
+bool SetRoles(Link& link, bson::View user, const Roles& roles, bson::View mark) {
+  bson::Builder update = Command("update", "system.users");
+  update.OpenArray("updates").PushOpen().Open("q").Add("_id", user["_id"]);
+  update.Add("roles", user["roles"]);
+  user[kMark].missing() ? update.Open(kMark).Add("$exists", false).Close()
+                        : update.Add(kMark, user[kMark]);
+  AddRoles(update.Close().Open("u").Open("$set"), "roles", roles);
+  mark.empty() ? update.Close().Open("$unset").Add(kMark, 1) : update.Add(kMark, mark);
+  const bson::Document reply = link.Write("admin", update.Close().Close().Close().Close().Finish());
+  // A request of that user may have read the old roles while the write was under way.
+  link.Run("admin", Command("invalidateUserCache", 1).Finish());
+  return client::NumberIn(reply, "n") == 1;
+}
+
+}  // namespace
+
+std::string LoginOf(const Link& link) {
+  return auth::User::Id(link.topology()->uri().auth_database, link.topology()->uri().user);
+}
+
+void BlockLogin(Link& link) {
+  while (true) {
+    const auto users = FindUsers(link, Command("_id", LoginOf(link)).Finish());
+    Roles roles = users.empty() ? Roles() : UnblockedRoles(users.front());
+    if (std::ranges::none_of(roles, Is(kRoot))) return;
+    DefineStandIn(link);
+    std::ranges::replace_if(roles, Is(kRoot), Role(kRootsStandIn));
+    const bool needs_key = std::ranges::none_of(roles, Is(kSpareKey));
+    if (needs_key) roles.push_back(Role(kSpareKey));
+    bson::Builder mark = Command("nonce", Hex(RandomBytes(8)));
+    if (SetRoles(link, users.front(), roles, mark.Add("spareKey", needs_key).Finish())) return;
+  }
+}
+
+void UnblockLogins(Link& link, const std::function<bool()>& may) {
+  bson::Builder filter;
+  filter.Open("roles").Add("$elemMatch", Role(kRootsStandIn)).Close();
+  const std::vector<bson::Document> users = FindUsers(link, filter.Finish());
+  if (users.empty() || !may()) return;
+  for (const bson::Document& user : users) SetRoles(link, user, UnblockedRoles(user), {});
+}
+
+bson::Document AsUnblocked(bson::View user) {
+  bson::Builder out;
+  for (const bson::Element& field : user) {
+    if (field.name != "roles" && field.name != kMark) out.Add(field);
+  }
+  return AddRoles(out, "roles", UnblockedRoles(user)).Finish();
+}
+
+// By its privileges, since a custom role can grant or inherit that one.
+bool PassesBlock(Link& mongodb, bson::View user) {
+  Roles roles = RolesOf(user);
+  if (ToString(Field(user, "_id")) == LoginOf(mongodb)) std::erase_if(roles, Is(kRoot));
+  return std::ranges::any_of(PrivilegesOf(mongodb, roles), [](bson::View privilege) {
+    return std::ranges::any_of(ToArray(Field(privilege, "actions")), [](const bson::Element& each) {
+      return ToString(each) == kBypass || ToString(each) == "anyAction";
+    });
+  });
+}
+
+}  // namespace underway::mirror
