@@ -7,6 +7,12 @@
 #include "query/spill.h"
 
 namespace underway::aggregate {
+namespace {
+
+// What an empty buffer may keep for its next use.
+constexpr size_t kUnchargedBytes = 4 << 10;
+
+}  // namespace
 
 void Queue::Push(bson::View document) {
   const bool may_spill = !options_.spill_directory.empty();
@@ -49,6 +55,7 @@ bson::View Queue::Front() {
     } else {
       front_.swap(back_);
       back_.clear();
+      if (back_.capacity() > kUnchargedBytes) std::string().swap(back_);
     }
   }
   const char* const first = front_.data() + taken_;

@@ -73,16 +73,16 @@ class Window {
     last_x_.reset();
   }
 
-  void Enqueue(View document, Value x, expr::Arena& arena) {
+  void Enqueue(View document, Value x, expr::Arena& arena, std::string& buffer) {
     if (runs_) return;
     const bool reads_x = function_.interpolates || function_.bounds.by_value;
     if (reads_x) CheckCoordinate(x);
-    row_.clear();
-    bson::Builder row(std::move(row_));
+    buffer.clear();
+    bson::Builder row(std::move(buffer));
     const Value input = function_.accumulation.input.Evaluate(document, arena);
     row.Add("v", input.missing() ? function_.fallback.value() : input);
-    row_ = row.Add("x", reads_x ? x : Value()).FinishBytes();
-    ahead_.Push(View(row_));
+    buffer = row.Add("x", reads_x ? x : Value()).FinishBytes();
+    ahead_.Push(View(buffer));
   }
 
   // For the document at `index` in the partition. Valid until the next call, or the arena's end.
@@ -190,7 +190,6 @@ class Window {
   const bool runs_ = !function_.bounds.by_value && !function_.bounds.lower &&
                      function_.bounds.upper && function_.bounds.upper->IsZero();
   const size_t most_bytes_;
-  std::string row_;
   Queue ahead_;
   Queue inside_;         // only if the window has a lower bound
   int64_t reached_ = 0;  // how many rows have left `ahead_`
@@ -361,7 +360,7 @@ class SetWindowFields : public Stage {
     const Value x = SortValueOf(document);
     size_t queued_bytes = waiting_->bytes();
     for (Window& window : windows_) {
-      window.Enqueue(document, x, arena);
+      window.Enqueue(document, x, arena, row_);
       queued_bytes += window.queued_bytes();
     }
     if (queued_bytes > most_queued_bytes_) {
@@ -376,6 +375,7 @@ class SetWindowFields : public Stage {
   const collation::Collator* const collator_;
   std::optional<query::Sorter> by_partition_;
   std::deque<Window> windows_;
+  std::string row_;  // Scratch space that all windows share.
   size_t most_queued_bytes_ = SIZE_MAX;
   MemoryCharge parsed_;
 

@@ -34,6 +34,17 @@ def test_many_outputs_stay_within_a_requests_memory(make_set, stage, value):
     assert peak_mib(members.members[0]) < 800
 
 
+@pytest.mark.skipif("san/" in BINARY, reason="a sanitizer has its own allocator")
+def test_the_rows_of_many_windows_stay_within_a_requests_memory(make_set):
+    members = make_set(1)
+    notes = members.new_client(retryReads=False).shop.notes
+    notes.insert_many({"text": "x" * 500_000} for _ in range(3))
+    stage = windows("_id", {"$sum": "$text", "window": {"documents": [-1, 0]}})
+    with pytest.raises(OperationFailure):
+        notes.aggregate([stage, {"$count": "n"}])
+    assert peak_mib(members.members[0]) < 800
+
+
 def test_one_pattern_of_many_wide_caseless_ranges_is_refused_at_once(db):
     db.c.insert_one({"s": "😀"})
     began = time.monotonic()
