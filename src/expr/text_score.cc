@@ -57,6 +57,10 @@ bson::Document ResolveScoreOrder(bson::View order, bool scored) {
 }
 
 bson::View AddScore(bson::View document, double score, std::string& buffer) {
+  if (!document[kScoreField].missing()) {
+    Fail(Code::kBadValue,
+         "a document with a field named U+FFFF 'textScore' can have no text score");
+  }
   if (score == 0) return document;
   buffer.assign(document.bytes()).back() = static_cast<char>(Type::kDouble);
   buffer.append(kScoreField).push_back('\0');

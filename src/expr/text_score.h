@@ -27,7 +27,8 @@ inline bool MayReadScore(bson::View spec) {
 // The same sort order, with the field in place of $meta. The best score comes first.
 bson::Document ResolveScoreOrder(bson::View order, bool scored = true);
 
-// Each result may point into `buffer`, which `document` must not.
+// Each result may point into `buffer`, which `document` must not. AddScore throws if the
+// document has a field of that name.
 bson::View AddScore(bson::View document, double score, std::string& buffer);  // 0 is none.
 bson::View DropScore(bson::View document, std::string& buffer);
 

@@ -134,7 +134,8 @@ class TextPlan : public Plan {
       const double score = source_->score();
       begin_key(score);
       if (!score_only) {
-        key += sort_key.Of(expr::AddScore(source_->Current(op), has_score ? score : 0, scored_));
+        const bson::View document = source_->Current(op);
+        key += sort_key.Of(has_score ? expr::AddScore(document, score, scored_) : document);
       }
       if (source_->failure()) key += '\0';  // After those that tie with it.
       if (sorter.Excludes(key)) continue;

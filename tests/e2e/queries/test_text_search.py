@@ -193,3 +193,14 @@ def test_a_sort_by_a_field_that_holds_the_score_keeps_its_direction(db, stage, o
     scored = [{"$match": search("tea")}, {stage: {"s": SCORE, "t": SCORE}}]
     expected = sorted(db.c.aggregate(scored), key=lambda each: each["s"] * order["s"])
     assert list(db.c.aggregate([*scored, {"$sort": order}, {"$limit": limit}])) == expected[:limit]
+
+
+def test_a_stored_field_never_passes_for_the_score(menu):
+    document = {"_id": 9, "name": "tea", "\ufffftextScore": 99}
+    menu.insert_one(document)
+    assert list(menu.find(search("tea"), sort=[("name", 1)])) == [document]
+    assert menu.find_one_and_update({"_id": 9}, {"$set": {"n": 1}}, {"n": 0}) == document
+    with refused(2):
+        menu.find_one(search("tea"), {"s": SCORE})
+    with refused(2):
+        menu.aggregate([{"$match": search("tea")}, {"$set": {"s": SCORE}}, {"$out": "saved"}])
