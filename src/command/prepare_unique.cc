@@ -2,12 +2,9 @@
 
 #include <algorithm>
 
-#include "command/mirroring.h"
-#include "command/users.h"
 #include "job/engine.h"
 #include "member/member.h"
 #include "store/store.h"
-#include "write/blocks.h"
 
 namespace underway::command {
 namespace {
@@ -19,11 +16,7 @@ constexpr Code kUnsatisfiableCommitQuorum{278};
 
 struct Attempt {
   void operator()(Call& call) const {
-    const auto check = [change = change, rights = CallerKeepsRights(call),
-                        pass = std::string(PassOf(call.request())),
-                        &member = call.member()](const catalog::Catalog& catalog) {
-      if (rights) rights(catalog);
-      write::CheckBlocks(catalog, change, pass);
+    const auto check = [change = change, &member = call.member()](const catalog::Catalog& catalog) {
       const catalog::Collection* collection = catalog.Find(change.ns);
       const catalog::Index* index = collection ? collection->FindIndex(change.index) : nullptr;
       if (index == nullptr || index->RefusesDuplicates()) return;
@@ -38,7 +31,8 @@ struct Attempt {
     const auto answered = [attempt = *this](Call& call, const write::ChangeOutcome& outcome) {
       attempt.Answered(call, outcome);
     };
-    call.member().writer().Change(change, call.Await<write::ChangeOutcome>(answered), check);
+    call.member().writer().Change(change, call.Await<write::ChangeOutcome>(answered),
+                                  MayChange(call, change, check));
   }
 
   void Answered(Call& call, const write::ChangeOutcome& outcome) const {

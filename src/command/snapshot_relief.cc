@@ -19,9 +19,9 @@ constexpr size_t kIdlePinsAt = 2;
 constexpr size_t kAllPinsAt = 6;
 constexpr size_t kCursorsAt = 9;
 
-// A `$merge` that runs as a job would be left half done.
+// A `$merge` that runs as a job outlives its call, and gives up its snapshot by itself.
 bool KeepsSnapshot(const Call& call) {
-  constexpr std::string_view kQueries[] = {"aggregate", "count", "distinct", "find"};
+  constexpr std::string_view kQueries[] = {"aggregate", "count", "distinct", "explain", "find"};
   const bson::Value comment = call.request().body["comment"];
   return std::ranges::count(kQueries, call.request().command->name) > 0 &&
          !(comment.is(bson::Type::kString) && comment.AsString() == write::kRunAsJob);

@@ -328,8 +328,9 @@ Projected TryProjection(const Call& call, int64_t now_millis,
     }
     if (!image) return {};
     std::string buffer;
-    const double score = scored ? ScoreOf(call, filter, *image) : 0;
-    return {Project(projection, expr::AddScore(*image, score, buffer), op)};
+    const bson::View document =
+        scored ? expr::AddScore(*image, ScoreOf(call, filter, *image), buffer) : *image;
+    return {Project(projection, document, op)};
   } catch (const Error& error) {
     return {.error = error};
   }
@@ -465,18 +466,31 @@ void AwaitMembers(Call& call, Deadline give_up) {
 
 }  // namespace
 
+write::Precondition WhileAwaited(std::shared_ptr<const Operation> request,
+                                 write::Precondition precondition) {
+  return [request = std::move(request), judged = std::make_shared<bool>(false),
+          precondition = std::move(precondition)](const catalog::Catalog& catalog) {
+    if (std::exchange(*judged, true)) request->Check();
+    precondition(catalog);
+  };
+}
+
+write::Precondition MayChange(Call& call, const catalog::Change& change,
+                              write::Precondition precondition) {
+  return WhileAwaited(
+      {call.shared_from_this(), &call.op()},
+      [rights = CallerKeepsRights(call), change, pass = std::string(PassOf(call.request())),
+       precondition = std::move(precondition)](const catalog::Catalog& catalog) {
+        if (rights) rights(catalog);
+        write::CheckBlocks(catalog, change, pass);
+        if (precondition) precondition(catalog);
+      });
+}
+
 void ChangeCatalog(Call& call, catalog::Change change, AfterChange next,
                    write::Precondition precondition) {
   call.set_may_have_effect(true);  // The change goes on if the wait is abandoned.
-  auto check = [rights = CallerKeepsRights(call), change, self = call.shared_from_this(),
-                judged = std::make_shared<bool>(false), pass = std::string(PassOf(call.request())),
-                precondition = std::move(precondition)](const catalog::Catalog& catalog) {
-    // Later changes pass one that is held back, so that one must not outlast its request.
-    if (std::exchange(*judged, true)) self->op().Check();
-    if (rights) rights(catalog);
-    write::CheckBlocks(catalog, change, pass);
-    if (precondition) precondition(catalog);
-  };
+  write::Precondition check = MayChange(call, change, std::move(precondition));
   call.member().writer().Change(
       std::move(change),
       call.Await<write::ChangeOutcome>(

@@ -9,6 +9,13 @@
 
 namespace underway::command {
 
+// Later changes pass one that a statement holds back, so that one must not outlast its request.
+write::Precondition WhileAwaited(std::shared_ptr<const Operation> request,
+                                 write::Precondition precondition);
+// Adds what every change that `call` asks for must pass: its rights, the blocks, and WhileAwaited.
+write::Precondition MayChange(Call& call, const catalog::Change& change,
+                              write::Precondition precondition);
+
 // Logs `change`, then runs `next` with the catalog that results. Unless that begins a wait of its
 // own, the call then awaits its write concern.
 using AfterChange = std::function<void(Call&, const catalog::Applied&)>;

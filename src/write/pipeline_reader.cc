@@ -6,6 +6,7 @@
 
 #include "aggregate/pipeline.h"
 #include "aggregate/views.h"
+#include "replica/space.h"
 #include "write/services.h"
 
 namespace underway::write {
@@ -14,6 +15,8 @@ namespace {
 // With this much ready, the pipeline gives up its thread.
 constexpr size_t kAheadBytes = 2 << 20;
 constexpr auto kMoment = std::chrono::milliseconds(2);
+// How long it may keep dead data on a nearly full disk. Other snapshots end first.
+constexpr auto kLongestInTheWay = std::chrono::seconds(9);
 
 std::optional<catalog::CollectionId> IdOf(const catalog::Catalog& catalog, std::string_view ns) {
   if (const catalog::Collection* collection = catalog.Find(ns)) return collection->id;
@@ -36,6 +39,7 @@ struct PipelineReader::State {
 
   void Run();
   Chunk Read();
+  void CheckSnapshot();
 
   Services& services;
   const StatementDefinition definition;
@@ -47,6 +51,8 @@ struct PipelineReader::State {
   std::deque<Chunk> ready;
   size_t ready_bytes = 0;
   std::optional<Error> error;
+  std::weak_ptr<const store::Snapshot> read_at;
+  Deadline yields_at = kNoDeadline;
   bool is_idle = true;  // Run has more to do, and is neither queued nor running.
 };
 
@@ -62,6 +68,8 @@ PipelineReader::Chunk PipelineReader::State::Read() {
         Fail(Code::kQueryPlanKilled, "{} was dropped or renamed before the $merge had read it", ns);
     }
     results = aggregate::Open(snapshot, definition.merge.from, definition.merge.stages, options);
+    const std::lock_guard lock(mutex);
+    read_at = snapshot;
   }
   Chunk chunk;
   while (chunk.results.size() < Pacer::kShortEntry) {
@@ -75,6 +83,17 @@ PipelineReader::Chunk PipelineReader::State::Read() {
     ++chunk.count;
   }
   return chunk;
+}
+
+// To run afresh would meet the same trouble, for ever.
+void PipelineReader::State::CheckSnapshot() {
+  const auto snapshot = read_at.lock();
+  if (!snapshot || !services.store.WantsClosed(*snapshot, runtime::Pressure::kFull)) {
+    yields_at = kNoDeadline;
+    return;
+  }
+  yields_at = std::min(yields_at, Clock::now() + kLongestInTheWay);
+  if (Clock::now() > yields_at) throw replica::NearlyFull("the $merge cannot keep its snapshot");
 }
 
 void PipelineReader::State::Run() {
@@ -111,6 +130,7 @@ PipelineReader::~PipelineReader() { state_->operation.Kill(); }
 std::optional<PipelineReader::Chunk> PipelineReader::Take() {
   State& state = *state_;
   std::unique_lock lock(state.mutex);
+  state.CheckSnapshot();
   if (state.is_idle && state.ready_bytes < kAheadBytes / 2) {
     state.is_idle = false;
     lock.unlock();

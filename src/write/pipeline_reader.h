@@ -34,7 +34,8 @@ class PipelineReader {
   PipelineReader(const PipelineReader&) = delete;
   PipelineReader& operator=(const PipelineReader&) = delete;
 
-  // Nothing if the next is not ready within a moment. Throws the pipeline's error.
+  // Nothing if the next is not ready within a moment. Throws the pipeline's error, or that its
+  // snapshot has kept a nearly full disk from being freed.
   std::optional<Chunk> Take();
 
  private:

@@ -1,5 +1,6 @@
 """A long statement ends, though its collection's definition keeps changing."""
 
+import contextlib
 import itertools
 import threading
 import time
@@ -47,9 +48,9 @@ def test_an_update_of_many_ends_and_fails_no_change(db, change):
     assert db.c.count_documents({"n": 200}) == DOCUMENTS
 
 
-@pytest.mark.timed
-def test_a_held_change_that_has_timed_out_does_not_follow_a_drop(db):
-    """KB1584"""
+@contextlib.contextmanager
+def holding_changes(db):
+    """A statement on `c` holds changes back. At the end it has ended, and they have had a second."""
     slow = {"$expr": {"$lt": [slow_one(load(db.c), seconds=4), 0]}}
     numbers = itertools.count()
 
@@ -62,11 +63,30 @@ def test_a_held_change_that_has_timed_out_does_not_follow_a_drop(db):
     with ThreadPoolExecutor() as pool:
         statement = pool.submit(db.c.update_many, slow, {"$set": {"x": 1}})
         wait_until(is_held_back, "the hold", interval=0.25)
+        yield
+        statement.exception()
+    time.sleep(1)
+
+
+@pytest.mark.timed
+def test_a_held_change_that_has_timed_out_does_not_follow_a_drop(db):
+    """KB1584"""
+    with holding_changes(db):
         with pytest.raises(ExecutionTimeout):
             db.command(
                 "createIndexes", "c", indexes=[{"key": {"k": 1}, "name": "k"}], maxTimeMS=500
             )
         db.c.drop()
-        statement.exception()
-    time.sleep(1)
     assert db.list_collection_names() == []
+
+
+@pytest.mark.timed
+def test_a_held_preparation_that_has_timed_out_does_not_follow_its_withdrawal(db):
+    """KB1659"""
+    db.c.create_index("k", name="k", sparse=True)
+    with holding_changes(db):
+        with pytest.raises(ExecutionTimeout):
+            db.command("collMod", "c", index={"name": "k", "prepareUnique": True}, maxTimeMS=500)
+        db.command("collMod", "c", index={"name": "k", "prepareUnique": False})
+    db.c.insert_many([{"k": -1}, {"k": -1}])
+    assert db.c.count_documents({"k": -1}) == 2
