@@ -50,7 +50,7 @@ def test_an_update_of_many_ends_and_fails_no_change(db, change):
 
 @contextlib.contextmanager
 def holding_changes(db):
-    """A statement on `c` holds changes back. At the end it has ended, and they have had a second."""
+    """A statement on `c` holds changes back. On leaving, it has been over for a second."""
     slow = {"$expr": {"$lt": [slow_one(load(db.c), seconds=4), 0]}}
     numbers = itertools.count()
 
