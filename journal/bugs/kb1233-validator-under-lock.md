@@ -14,4 +14,7 @@ request's limits.
 
 **One pattern** with hundreds of wide caseless ranges still passed its time limit by seconds, since PCRE2 cannot be interrupted. A request's pattern is now refused if such
 ranges span over 50 million characters, which is 45 times all of Unicode. Counting ranges would have refused lists of emoji, whose ranges are narrow.
-`test_one_pattern_of_many_wide_caseless_ranges_is_refused_at_once` shows both. A stored validator with such a pattern refuses writes until it is changed.
+`test_one_pattern_of_many_wide_caseless_ranges_is_refused_at_once` shows both.
+
+**What 0.6.0 had stored.** That limit also met a validator that was stored before it, which then refused every write. A stored validator is now exempt, and only `create` and `collMod`
+are checked. Its compilation cannot be interrupted, as in 0.6.0, but holds up only its own collection's writes. `test_a_stored_validator_with_wide_ranges_judges_as_before` shows it.

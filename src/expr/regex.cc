@@ -341,7 +341,7 @@ class Regex::Program {
   mutable Owned<pcre2_code> compiled_{nullptr, pcre2_code_free};
 };
 
-Regex::Group::Group() : outer_(std::exchange(current_group, this)) {}
+Regex::Group::Group(Origin origin) : outer_(std::exchange(current_group, this)), origin_(origin) {}
 
 Regex::Group::~Group() { current_group = outer_; }
 
@@ -367,7 +367,8 @@ void Regex::Compile(std::string_view pattern, std::string_view options, Code inv
     Fail(invalid, "Regular expression is invalid: it is longer than {} bytes", kMaxPatternBytes);
   }
   const int64_t range_work = WorkOfRanges(pattern, ParseOptions(options));
-  if (range_work != 0 && Operation::Current() != nullptr) {
+  const bool stored = current_group != nullptr && current_group->origin_ == Group::Origin::kStored;
+  if (range_work != 0 && !stored && Operation::Current() != nullptr) {
     CheckCaselessRanges(pattern, ParseOptions(options), invalid);
   }
   ChargeOperation(range_work);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
@@ -24,7 +25,10 @@ class Regex {
   // program.
   class Group {
    public:
-    Group();
+    // Patterns that were accepted once must compile again, though the limits have tightened since.
+    enum class Origin : uint8_t { kRequest, kStored };
+
+    explicit Group(Origin origin = Origin::kRequest);
     ~Group();
     Group(const Group&) = delete;
     Group& operator=(const Group&) = delete;
@@ -35,6 +39,7 @@ class Regex {
     friend class Regex;
 
     Group* const outer_;
+    const Origin origin_;
     std::map<std::pair<std::string, std::string>, std::shared_ptr<const Program>> programs_;
   };
 

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kWarningInterval{100};
 constexpr size_t kMaxBriefSpecBytes = 16 << 10;
+constexpr auto kStored = expr::Regex::Group::Origin::kStored;
 
 // The validators that hold patterns, the oldest first.
 struct Holders {
@@ -74,7 +75,7 @@ std::shared_ptr<const filter::Filter> Validator::Parse(bool briefly) const {
   own.SetInline(briefly);
   const Operation::Scope scope(own);
   if (spec_.bytes().size() > kMaxBriefSpecBytes) own.RequirePool();
-  expr::Regex::Group patterns;
+  expr::Regex::Group patterns(kStored);
   auto parsed = std::make_shared<const filter::Filter>(filter::Filter::Parse(spec_, Now()));
   const size_t bytes = patterns.bytes();
 
@@ -94,9 +95,13 @@ std::shared_ptr<const filter::Filter> Validator::Parse(bool briefly) const {
 }
 
 bool Validator::Accepts(bson::View document) const try {
+  if (!reads_clock_) return Parsed()->Matches(document);
   // Parsing fixes the time.
-  return reads_clock_ ? filter::Filter::Parse(spec_, Now()).Matches(document)
-                      : Parsed()->Matches(document);
+  const auto parse = [this] {
+    expr::Regex::Group patterns(kStored);
+    return filter::Filter::Parse(spec_, Now());
+  };
+  return parse().Matches(document);
 } catch (const filter::Undecided&) {
   return false;
 }
@@ -105,7 +110,7 @@ void Validator::Check(std::optional<bson::View> old, bson::View document) const 
   if (spec_.empty() || Accepts(document)) return;
   if (spares_invalid_ && old && !Accepts(*old)) return;
   if (only_warns_) return Warn(document);
-  expr::Regex::Group patterns;  // The explanation compiles them again.
+  expr::Regex::Group patterns(kStored);  // The explanation compiles them again.
   bson::Builder details;
   details.Open("errInfo").Add("failingDocumentId", document["_id"]);
   details.Add("details", filter::ExplainMismatch(spec_, document, Now())).Close();

@@ -1,6 +1,6 @@
 """What release 0.6.0 left behind, and this one mistakes."""
 
-from known_bugs import known_bug, outcome
+from known_bugs import known_bug
 from limits.test_old_costly_entries import start_old, upgrade
 from mirrors.test_mirrors_of_0_6_0 import finish
 from mongodb import MongoSet
@@ -17,14 +17,3 @@ def test_a_way_back_drops_a_view_that_the_old_release_moved(make_set, make_mirro
     upgrade(new, lambda member: member.stop()).client.shop.v.drop()
     make_mirror(new, old).start().following().finish()
     assert old.client.shop.list_collection_names(filter={"name": "v"}) == []
-
-
-@known_bug("KB1233", "a stored validator past the limit on caseless ranges refuses every write")
-def test_a_stored_validator_with_wide_ranges_admits_its_documents(make_set, release_0_6_0):
-    members = start_old(make_set, release_0_6_0)
-    pattern = "^" + r"[a-z\x{a0}-\x{10ffff}]?" * 50 + "$"
-    members.client.shop.create_collection(
-        "c", validator={"n": {"$regex": pattern, "$options": "i"}}
-    )
-    notes = upgrade(members, lambda member: member.stop()).client.shop.c
-    assert outcome(lambda: notes.insert_one({"_id": 1, "n": "abc"}).inserted_id) == 1

@@ -10,7 +10,7 @@ from harness import BINARY, wait_until
 from job_tools import Job
 from limits.test_costly_entries import MARKS, peak_mib, processor_seconds
 from old_directories import FLAGS
-from pymongo.errors import DuplicateKeyError, PyMongoError
+from pymongo.errors import DuplicateKeyError, OperationFailure, PyMongoError, WriteError
 
 # Release 0.3.1, killed just after it inserted {t: 60,000 bytes, a: 1,000 numbers} into shop.c,
 # which has four indexes that begin with {t: 1, a: 1}.
@@ -116,3 +116,17 @@ def test_deleting_a_run_of_marks_during_a_migration_keeps_its_index(make_set, re
     assert "too costly for the index" not in member.log()
     validation = shop.command("validate", "c")
     assert validation["valid"] and validation["keysPerIndex"]["name_1"] == 1999
+
+
+@pytest.mark.parametrize("more", [{}, {"$expr": {"$gt": ["$$NOW", None]}}], ids=["plain", "clock"])
+def test_a_stored_validator_with_wide_ranges_judges_as_before(make_set, release_0_6_0, more):
+    members = start_old(make_set, release_0_6_0)
+    pattern = "^" + r"[a-z\x{a0}-\x{10ffff}]?" * 50 + "$"
+    validator = {"n": {"$regex": pattern, "$options": "i"}, **more}
+    members.client.shop.create_collection("c", validator=validator)
+    shop = upgrade(members, lambda member: member.stop()).client.shop
+    shop.c.insert_one({"n": "abc"})
+    with pytest.raises(WriteError, match="failed validation"):
+        shop.c.insert_one({"n": "123"})
+    with pytest.raises(OperationFailure, match="caseless ranges"):
+        shop.create_collection("new", validator=validator)
