@@ -24,6 +24,13 @@ stopped the member, at each start.
 
 **Test.** `tests/e2e/disks/test_flush_without_reserve.py`.
 
-**Left.** A file system that reports the lack only at a sync has lost the bytes, and the member exits. So does one that cannot write a manifest as it opens the store.
+## At a sync, and as the store opens
 
-**Expected failure.** `test_it_waits_for_room` in `tests/known/test_start_on_a_full_disk.py` shows what is left.
+A file system that reports the lack only at a sync has lost the bytes, and the member exited. So did one that could not write a manifest as it opened the store.
+
+**Fix.** Either now starts the program again, as damage does, at most every 2 s. Recovery replays the log, and so brings the lost bytes back. A stop signal is looked for before each try.
+Waiting inside the open was rejected: no signal is handled there, and the port would accept connections that nobody answers.
+
+**Test.** The last three tests of `tests/e2e/disks/test_flush_without_reserve.py`.
+
+**Cost.** While every sync fails so, the member keeps joining and leaving its set, as it did under the packaged service.

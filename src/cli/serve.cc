@@ -96,9 +96,11 @@ void LoadSanitizerSymbols() {
 #endif
 }
 
-void Serve(ServeOptions options) {
+void Serve(ServeOptions options) try {
   const Sentinel sentinel;
   const StopSignals stop(OnHangUp::kReloadCertificates);
+  // A member that keeps starting again may never come to the wait below.
+  if (stop.CameWithin({})) return;
   LoadSanitizerSymbols();
   umask(S_IRWXG | S_IRWXO);
   CheckExposure(options, options.server.address);
@@ -146,6 +148,9 @@ void Serve(ServeOptions options) {
   member.Stop();
   service.AwaitWaitingWrites();
   server.reset();
+} catch (const Error& error) {
+  if (member::IsLackOfRoom(error)) member::Halt(error);
+  throw;
 }
 
 template <class Bytes>

@@ -22,7 +22,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Damage that comes straight back must not make the process spin.
+// A fault that comes straight back must not make the process spin.
 constexpr std::chrono::seconds kLeastLifetime{2};
 const Clock::time_point kStarted = Clock::now();
 std::atomic<bool> stopping = false;
@@ -67,6 +67,11 @@ bool IsDamage(const std::exception& fault) {
   return error != nullptr && error->code() == Code::kDataCorruptionDetected;
 }
 
+bool IsLackOfRoom(const std::exception& fault) {
+  const auto* error = dynamic_cast<const Error*>(&fault);
+  return error != nullptr && error->code() == Code::kOutOfDiskSpace;
+}
+
 fs::path StorePath(const fs::path& directory) { return replica::Directory(directory).store; }
 
 void NoteStopping() { stopping = true; }
@@ -84,8 +89,9 @@ void NoteDamage(const Options& options, const Error& damage) {
 void Halt(const std::exception& fault) {
   static std::mutex first_fault;
   first_fault.lock();
-  if (IsDamage(fault) && !stopping) {
-    LogError("starting again to repair damage: {}", fault.what());
+  if ((IsDamage(fault) || IsLackOfRoom(fault)) && !stopping) {
+    LogError("starting again {}: {}",
+             IsDamage(fault) ? "to repair damage" : "until the disk has room", fault.what());
     StartAgain();
   }
   LogError("stopping: {}. Start this member again once the cause is gone", fault.what());

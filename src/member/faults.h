@@ -14,9 +14,11 @@
 namespace underway::member {
 
 bool IsDamage(const std::exception& fault);
+bool IsLackOfRoom(const std::exception& fault);
 
 // Logs the fault and ends the process. After damage it starts the same command line again, since
-// recovery then repairs the member with no operator.
+// recovery then repairs the member with no operator. So it does after a lack of room that could not
+// be waited out: a failed sync has lost bytes, which only recovery brings back.
 [[noreturn]] void Halt(const std::exception& fault);
 
 // From now on Halt does not start the process again, which would lose a signal to stop.
