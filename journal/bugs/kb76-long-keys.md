@@ -87,8 +87,29 @@ These were weighed by reading the code, and not built.
 
 A bound needs a format with long keys outside RocksDB.
 
-## Indexes that are created one at a time: still open
+## Indexes that are created one at a time
 
 An independent, model-run review found that the test of the refusal measures a start with one index, where the expected failure had six. Created singly, four are accepted, and the next
-start peaks at 653 to 655 MiB against the limit of 300 MiB. So the bug is not confined to what earlier releases built. A smaller share, or fewer copies of each key, is left to try.
-`tests/known/test_long_keys.py` keeps the case.
+start peaks at 653 to 655 MiB against the limit of 300 MiB. So the bug is not confined to what earlier releases built.
+
+## A share that counts the copies
+
+**Measured** on the test's two values, at the next start:
+
+| Indexes | Bounds | Peak | Resident afterwards |
+|--:|--:|--:|--:|
+| 0 | 0 | 113 MiB | 55 MiB |
+| 1 | 29 MiB | 211 MiB | 161 MiB |
+| 2 | 57 MiB | 349 MiB | 251 MiB |
+| 4 | 114 MiB | 653 to 789 MiB | 442 MiB |
+
+So each bound stays three times, and is held up to six times for a moment. Two of the three are RocksDB's own: a table's metadata, and its level's list. It makes at least two more
+as it writes a new manifest at each start. Without any copy of the store's, four indexes would so still pass 300 MiB, and the six of an earlier release keep 344 MiB for good.
+
+**Fix.** The share is 36 MiB, for writes and builds alike. That admits one index over the longest value that a document can hold.
+
+**Test.** `test_a_build_over_stored_values_may_not_overfill_the_share_of_long_keys` now creates as many indexes as are accepted, under the same 300 MiB. It peaked at 654 MiB before.
+
+**Cost.** Writes that add keys of over 256 KiB are held back sooner: from about 18 tables with bounds of 1 MB, where it was 64.
+
+**Still open** are the indexes that an earlier release built. By the count above, only a format with long keys outside RocksDB can bound those.

@@ -41,9 +41,10 @@ inline constexpr size_t kRepeatBytes = 8;
 // a document past this, and apply removes the entries of a stored one gradually (leftovers.h).
 inline constexpr size_t kMaxEntryBytes = size_t{64} << 20;
 // Tables hold hundreds of shorter keys. The first and last key of each table stay in memory, and
-// longer keys are held back while those take more than the second figure.
+// longer keys are held back while those take more than the second figure. A member holds each three
+// times, and six times as it starts. The figure has room for one index over the longest value.
 inline constexpr size_t kLongKeyBytes = 256 << 10;
-inline constexpr uint64_t kMaxTableBoundsBytes = uint64_t{128} << 20;
+inline constexpr uint64_t kMaxTableBoundsBytes = uint64_t{36} << 20;
 
 // The entries of one document for one target, in key order, apart from its multikey entries.
 // Reusable, and free of allocation once warm. Values may borrow the document's bytes.

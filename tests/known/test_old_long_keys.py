@@ -18,5 +18,5 @@ def test_old_indexes_over_long_values_take_little_memory_at_a_start(make_set, re
     member.stop()
     member.binary = BINARY
     members.start()
-    # Writes may add 128 MiB of such keys. These alone are 172 MiB, and each is held several times.
+    # Writes may add 36 MiB of such keys. These alone are 172 MiB, and each is held several times.
     assert peak_mib(member) < 300

@@ -86,6 +86,9 @@ def test_a_build_over_stored_values_may_not_overfill_the_share_of_long_keys(make
         shop.command("createIndexes", "c", indexes=indexes)
     shop.command("createIndexes", "c", indexes=indexes[:1])
     assert len(shop.c.index_information()) == 2
+    with contextlib.suppress(OperationFailure):  # As many more as it accepts.
+        for index in indexes[1:]:
+            shop.command("createIndexes", "c", indexes=[index])
     member.stop()
     members.start()
     # All six would have 172 MiB of such keys, and each is held several times.
