@@ -10,4 +10,16 @@
 
 **Test.** `test_a_statement_of_105_mib_runs_with_images`.
 
-**Cost.** The leader of the largest such statement holds its details too, up to 384 MiB more.
+## The memory that this took
+
+The leader kept each edit's details until the commit, though it needs them only until their piece is logged. It now frees them there, and the patch too.
+
+| An update of 190 MB of documents | Peak before | Peak after |
+|---|--:|--:|
+| One field | 797 MiB | 852 MiB |
+| One field, with images | 1,066 MiB | 947 MiB |
+| 430 fields in each | 1,066 MiB | 1,002 MiB |
+| 430 fields in each, with images | 1,378 MiB | 1,126 MiB |
+
+Each is one run on a loaded machine, of a lone member that had 60 to 90 MiB before. So the largest adds about 1 GiB again. `EditTest.ASentEditKeepsItsSizesAndFreesItsDetails` shows that
+they are freed. No test measures the peak, which takes a gigabyte to show.

@@ -11,6 +11,7 @@ namespace {
 // The members' margins have room for one such write, if no more than the second figure is entries.
 constexpr uint64_t kSmallGrowthBytes = 4 << 20;
 constexpr uint64_t kSmallEntryBytes = 64 << 10;
+constexpr uint64_t kBegunJobsBytes = 32 << 20;  // Their line, above that for writes.
 // Such a write takes no lock, and does not wait behind a large one that is not logged yet.
 constexpr uint64_t kTinyBytes = 64 << 10;
 // Such deletes pass on any disk, since nothing else could free it.
@@ -39,6 +40,13 @@ bool Fits(const Footprint& write, const Footprint& others, const replica::Room& 
 }
 
 }  // namespace
+
+Footprint BesideMigration(Footprint write) {
+  if (!write.grows || write.entry_bytes <= kSmallEntryBytes) return write;
+  // The other copy's entries, the compactions of both, and the way up to the line for begun jobs.
+  write.bytes += 3 * write.entry_bytes + std::min(write.entry_bytes, kBegunJobsBytes);
+  return write;
+}
 
 std::optional<Error> RefusalFor(const Footprint& write, const replica::Room& room) {
   if (Fits(write, {}, room)) return std::nullopt;

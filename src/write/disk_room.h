@@ -34,6 +34,9 @@ struct Footprint {
   }
 };
 
+// A large write to a collection that migrates must not cost the members their unfinished copies.
+Footprint BesideMigration(Footprint write);
+
 // The error for a write that `room` cannot hold.
 std::optional<Error> RefusalFor(const Footprint& write, const replica::Room& room);
 

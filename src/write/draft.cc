@@ -293,7 +293,7 @@ Footprint Draft::footprint(bool in_pieces) const {
             edit.kind != Kind::kDelete};
   }
   for (const auto& [key, value] : sessions_) sum += {value.size(), (times + 1) * value.size()};
-  return sum;
+  return basis_.rules->migrates() ? BesideMigration(sum) : sum;
 }
 
 void Draft::SendAhead(PieceWriter& piece_writer) {

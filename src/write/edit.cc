@@ -59,6 +59,12 @@ void SetDetails(Edit& edit, effect::Details details) {
 
 }  // namespace
 
+void Edit::DropDetails() {
+  dropped_detail_bytes += details.size();
+  std::string().swap(details);
+  std::string().swap(patch);
+}
+
 Edit MakeEdit(std::optional<bson::View> old, std::optional<bson::Document> document,
               const Rules& rules, const update::Update* update) {
   effect::Details details{!old ? Verb::kInsert : document ? Verb::kReplace : Verb::kDelete};

@@ -29,9 +29,13 @@ struct Edit {
   size_t entry_bytes = 0;                    // See Rules::Checked.
   bool adds_long_key = false;                // Likewise.
   bool sent = false;  // In a piece. A draft only checks and records its claims.
+  size_t dropped_detail_bytes = 0;
 
+  // Once it is sent: frees what only the log needed. Its sizes stay as they were.
+  void DropDetails();
+  size_t detail_bytes() const { return details.size() + dropped_detail_bytes; }
   // About what it adds to an entry, if it is logged whole.
-  size_t bytes() const { return document.bytes().size() + details.size() + 8; }
+  size_t bytes() const { return document.bytes().size() + detail_bytes() + 8; }
   size_t weight() const { return Weight(bytes() + entry_bytes, 1); }
 };
 

@@ -91,6 +91,8 @@ Rules::Rules(const catalog::Catalog& catalog, std::shared_ptr<const catalog::Col
   if (collection_->format.version == 2) keyed_.AddPath(collection_->format.cluster_by);
   if (!keyed_.names.empty()) keyed_.AddPath("_id");
   keyed_names_.assign(keyed_.names.begin(), keyed_.names.end());
+  const catalog::Job* migration = catalog.FindJob(collection_->migration);
+  migrates_ = migration != nullptr && migration->running();
   settled_ =
       !earlier_ && std::ranges::all_of(collection_->indexes, [](const catalog::Index& index) {
         return index.state == catalog::IndexState::kCommitted;

@@ -65,6 +65,7 @@ class Rules {
   const Rule* IdRule() const;
   const Validator& validator() const { return validator_; }
   const Blocks& blocks() const { return blocks_; }
+  bool migrates() const { return migrates_; }
 
  private:
   // The size of a document's longest key in any copy, and whether a change keeps all those keys.
@@ -85,6 +86,7 @@ class Rules {
   expr::FieldSet keyed_;
   std::vector<std::string_view> keyed_names_;
   bool settled_ = false;  // No job is at work on the collection.
+  bool migrates_ = false;
 };
 
 [[noreturn]] void FailDuplicate(std::string_view ns, std::string_view index_name,

@@ -379,21 +379,23 @@ void Selection::Totals::Add(const Proposal& proposal, int64_t times) {
   if (!edit) return;
   effect_bytes += times * edit->bytes();
   stated_bytes +=
-      times * (edit->bytes() - (edit->kind == effect::Kind::kDelete ? 0 : edit->details.size()));
+      times * (edit->bytes() - (edit->kind == effect::Kind::kDelete ? 0 : edit->detail_bytes()));
   entry_bytes += times * edit->entry_bytes;
   old_fields_bytes += edit->old_fields ? times * edit->old_fields->bytes().size() : 0;
   weight += times * edit->weight();
   document_bytes += times * edit->document.bytes().size();
-  detail_bytes += times * edit->details.size();
+  detail_bytes += times * edit->detail_bytes();
   claims += times * edit->claims.size();
   modified += times * proposal.result.modified;
 }
 
 Footprint Selection::footprint(Verb verb) const {
   const uint64_t details = 2 * totals_.detail_bytes;
-  return {3 * totals_.document_bytes + 2 * totals_.old_fields_bytes + totals_.entry_bytes + details,
-          rules_->collection().keeps_images ? details : 0, verb != Verb::kDelete, matches_.size(),
-          totals_.entry_bytes};
+  const Footprint sum{
+      3 * totals_.document_bytes + 2 * totals_.old_fields_bytes + totals_.entry_bytes + details,
+      rules_->collection().keeps_images ? details : 0, verb != Verb::kDelete, matches_.size(),
+      totals_.entry_bytes};
+  return rules_->migrates() ? BesideMigration(sum) : sum;
 }
 
 Selection::Matches::const_iterator Selection::Choice() const {
@@ -458,15 +460,18 @@ bool Selection::SendSome(PieceWriter& piece_writer) {
     return false;
   }
   WithdrawStale(piece_writer);
+  std::vector<Edit*> sent;
   for (; next != unsent_->end() && !piece_writer.Full(); next = unsent_->erase(next)) {
     Edit& edit = *matches_.at(*next).proposal.edit;
     if (edit.adds_long_key) services_.sequencer.long_keys().AwaitRoom(*planned_at_);
     piece_writer.Add(edit);
     edit.sent = true;
+    sent.push_back(&edit);
     sent_weight_ += edit.weight();
     sent_through_ = *next;
   }
   piece_writer.Send();
+  for (Edit* edit : sent) edit->DropDetails();
   return true;
 }
 

@@ -47,6 +47,15 @@ struct Paused {
   Selection selection;
 };
 
+TEST(EditTest, ASentEditKeepsItsSizesAndFreesItsDetails) {
+  Edit edit{.patch = std::string(1000, 'p'), .details = std::string(9000, 'd')};
+  const size_t weight = edit.weight();
+  edit.DropDetails();
+  EXPECT_LT(edit.details.capacity() + edit.patch.capacity(), 100);
+  EXPECT_EQ(edit.detail_bytes(), 9000);
+  EXPECT_EQ(edit.weight(), weight);
+}
+
 class SelectionTest : public LoneWriterTest {};
 
 TEST_F(SelectionTest, MatchesThatStayAsTheyAreDoNotMakeAStatementTooLarge) {
