@@ -12,8 +12,6 @@
 
 **Cost.** More compaction where over a quarter of a family is dead. Its effect on peak load was not measured.
 
-**Beside jobs** the sweeper rested until the disk was full. It now rests only beside a migration, whose snapshot keeps the old tables, and only if the
-disk lacks room for three more stores. See
-[KB1503](kb1503-dead-data-discards-a-build.md). **Still open:** there, old versions pass their share until the migration has to wait. Sweeping only other collections was
-weighed by reading, but a table of level 0 spans them all.
-`tests/known/test_old_versions_beside_a_migration.py` shows it.
+**Beside jobs** the sweeper rested until the disk was full. After [KB1503](kb1503-dead-data-discards-a-build.md) it rested only beside a migration on a disk without room for three more stores,
+since a migration was thought to keep the old tables throughout. It keeps them only in `verify`. So the sweeper now rests only while the tables that a comparison shares with the store
+could not be written again. `test_old_versions_are_freed_beside_a_migration` shows it on a disk of 600 MiB.

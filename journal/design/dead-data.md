@@ -28,5 +28,5 @@ do not say when one ends, so idleness stands in for that.
 **Results,** one run each. The load that stopped at 1,735 MiB of tables for 500 MiB of documents wrote all 3 GiB, and had 1,147 MiB at the moment that it ended. The backfill of
 1,300 MiB that stopped with up to 2,593 MiB of tables ended with 1,799 MiB.
 
-**Limits.** The shares are reached after a delay, and not while a migration runs on a small disk. The estimate assumes that dead and live data compress alike. A backup
+**Limits.** The shares are reached after a delay, and not while a migration compares its copies on a disk without room to rewrite them. The estimate assumes that dead and live data compress alike. A backup
 and a `$merge` that runs as a job are not ended by this.

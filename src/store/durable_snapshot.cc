@@ -154,6 +154,28 @@ double DurableSnapshot::OwnShare(Store& store, catalog::CollectionId collection)
   return own == 0 ? 0 : static_cast<double>(own) / static_cast<double>(all);
 }
 
+uint64_t DurableSnapshot::SharedBytes(const Database& database) {
+  rocksdb::Env& env = *database.db().GetEnv();
+  const auto list = [&](const fs::path& directory) {
+    std::vector<std::string> names;
+    env.GetChildren(directory, &names).PermitUncheckedError();  // A job may be removing it.
+    return names;
+  };
+  const fs::path root = Root(database, Use::kComparison);
+  uint64_t shared = 0;
+  for (const std::string& collection : list(root)) {
+    for (const std::string& name : list(root / collection)) {
+      const fs::path path = root / collection / name;
+      uint64_t bytes = 0, links = 0;
+      if (name.ends_with(".sst") && env.NumFileLinks(path, &links).ok() && links > 1 &&
+          env.GetFileSize(path, &bytes).ok()) {
+        shared += bytes;
+      }
+    }
+  }
+  return shared;
+}
+
 void DurableSnapshot::Remove(Store& store, catalog::CollectionId collection, Use use) {
   const std::shared_ptr<Database> database = store.database();
   engine::RemoveTree(*database->db().GetEnv(), DirectoryOf(*database, collection, use));

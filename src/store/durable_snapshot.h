@@ -49,6 +49,8 @@ class DurableSnapshot {
   static std::vector<catalog::CollectionId> List(Store& store, Use use = Use::kComparison);
   // Of its bytes, the share that only it keeps on the disk.
   static double OwnShare(Store& store, catalog::CollectionId collection);
+  // Of the tables that comparisons keep and the store still uses. It leaves out what it cannot see.
+  static uint64_t SharedBytes(const Database& database);
   // Nothing may be reading it.
   static void Remove(Store& store, catalog::CollectionId collection, Use use = Use::kComparison);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/database.h"
+#include "store/durable_snapshot.h"
 #include "store/reclaimer.h"
 #include "store/store.h"
 
@@ -14,8 +15,6 @@ using runtime::Pressure;
 
 // Less dropped data is not worth anyone's snapshot.
 constexpr uint64_t kLeastPinnedBytes = 4 << 20;
-// Its new copy and runs, and the tables that replace those that it keeps.
-constexpr uint64_t kStoresBesideMigration = 3;
 constexpr auto kSearchInterval = std::chrono::seconds(5);
 constexpr auto kFlushInterval = std::chrono::seconds(5);  // Unless the disk is full.
 
@@ -28,10 +27,6 @@ uint64_t CopiedBytes(const CollectionView& collection) {
   const bool whole = layout.next->documents().mode == Mode::kDirect || layout.released();
   const double share = whole ? 1 : stored(*layout.next) / std::max(stored(layout.live), 1.0);
   return static_cast<uint64_t>(std::min(share, 1.0) * static_cast<double>(collection.bytes()));
-}
-
-bool Migrates(const CollectionView& collection) {
-  return collection.layout().next || collection.layout().deferral;
 }
 
 bool HasBegunJob(const CollectionView& collection) {
@@ -115,11 +110,10 @@ bool Sweep::Step(const std::function<uint64_t()>& room, Pressure pressure) {
   std::shared_ptr<const Snapshot> snapshot = store_.Current();
   const std::shared_ptr<Database> database = snapshot->database_;
   if (pressure == Pressure::kNone && JobsLackRoom(*snapshot)) pressure = Pressure::kTight;
-  // A migration keeps the tables that it began with, so rewriting those may take the room it needs.
-  const bool rests = pressure != Pressure::kFull && database->postponer().has_jobs() &&
-                     std::ranges::any_of(snapshot->unfinished(), Migrates) &&
-                     store_.ledger()->Room(runtime::Claim::kJobs) <
-                         kStoresBesideMigration * database->Property(Properties::kLiveSstFilesSize);
+  // Rewriting the tables that a migration compares frees none of them, so their copies must fit.
+  const bool rests =
+      pressure != Pressure::kFull && database->postponer().has_jobs() &&
+      store_.ledger()->Room(runtime::Claim::kJobs) < DurableSnapshot::SharedBytes(*database);
   const bool has_begun_job = std::ranges::any_of(snapshot->unfinished(), HasBegunJob);
   std::vector<engine::SweptFamily> families = Describe(*snapshot);
   uint64_t seen_bytes = 0, dropped_at = 0;

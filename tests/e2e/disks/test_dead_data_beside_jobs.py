@@ -83,7 +83,8 @@ def test_a_delete_frees_space_for_a_migration_that_has_begun(make_set, tmp_path)
     wait_until(lambda: table_bytes(member) < 20 << 20, "the space of the scans", timeout=15)
 
 
-def shrink_beside_a_migration(make_set, tmp_path, disk_mib):
+@pytest.mark.parametrize("disk_mib", [600, 4000])
+def test_old_versions_are_freed_beside_a_migration(make_set, tmp_path, disk_mib):
     members = make_set(1, start=False)
     [member] = members.members
     preload(member, "small_disk")
@@ -97,9 +98,4 @@ def shrink_beside_a_migration(make_set, tmp_path, disk_mib):
     reply = shop.command("migrate", "rows", to=2, clusterBy="firm", docsPerSecond=2)
     Job(members, reply["jobId"]).wait(member, lambda state: state.get("docsDone"), "the scan")
     shop.scans.update_many({}, {"$unset": {"pdf": 1}})
-    return member
-
-
-def test_old_versions_are_freed_beside_a_migration_on_a_disk_with_room(make_set, tmp_path):
-    member = shrink_beside_a_migration(make_set, tmp_path, 4000)
     wait_until(lambda: table_bytes(member) < 40 << 20, "the space of the scans")
