@@ -11,6 +11,7 @@
 #include "effect/entry.h"
 #include "log/disk.h"
 #include "member/restore.h"
+#include "raft/config.h"
 #include "replica/apply_thread.h"
 #include "replica/directory.h"
 #include "replica/restored_store.h"
@@ -77,6 +78,9 @@ class Replay {
     replica::ApplyEntries({entries.begin(), end}, history_, machine_);
   }
 
+  // Of the last configuration taken, or 0.
+  int set_version() const { return set_version_; }
+
   // Returns the text of the restored directory's origin.
   std::string Finish(const Slice& last) {
     if (late_) {
@@ -93,6 +97,9 @@ class Replay {
 
  private:
   bool Takes(const raft::Entry& entry) {
+    if (entry.kind == raft::EntryKind::kConfig) {
+      set_version_ = raft::DecodeConfig(entry.payload.bytes()).set_version;
+    }
     if (entry.kind != raft::EntryKind::kData) return true;
     const Stamp stamp = effect::StampOf(entry.payload.bytes()).value_or(Stamp());
     ended_ = last_ ? entry.position > *last_ : stamp.wall_ms >= time_ms_;
@@ -111,6 +118,7 @@ class Replay {
   bool ended_ = false;
   bool late_ = false;  // The last write taken may have begun after the time.
   uint64_t seconds_ = 0;
+  int set_version_ = 0;
 };
 
 // The next slices are read while one is applied, since decompressing takes longer than applying.
@@ -133,14 +141,17 @@ void ReplayLog(const Folder& folder, const Log& log, Replay& replay, const Progr
 void RestoreFrom(const Folder& folder, const Base& base, const Log& log, int64_t time_ms,
                  std::optional<Position> last, const fs::path& directory,
                  const Progress& progress) {
+  int set_version = 0;
   member::Restore(directory,
                   {.copy = [&](const fs::path& store) { CopyBase(folder, base, store, progress); },
                    .replay =
                        [&](replica::StateMachine& machine) {
                          Replay replay(machine, base, time_ms, last);
                          ReplayLog(folder, log, replay, progress);
+                         set_version = replay.set_version();
                          return replay.Finish(*log.back());
-                       }});
+                       },
+                   .set_version = &set_version});
 }
 
 }  // namespace

@@ -39,7 +39,9 @@ std::string Prepare(const fs::path& incoming, const SavedStore& saved) {
     machine.Install(copy);
     origin = saved.replay(machine);
     // A release that would ignore the hold must neither open the store nor join its set.
-    if (write::HoldRestoredStore(store)) machine.FollowSetVersion([] { return kSetVersion7; });
+    const int set_version = std::max(write::HoldRestoredStore(store) ? kSetVersion7 : 0,
+                                     saved.set_version != nullptr ? *saved.set_version : 0);
+    machine.FollowSetVersion([set_version] { return set_version; });
     machine.Checkpoint(copy);
   }
   fs::remove_all(scratch);

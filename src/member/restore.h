@@ -18,6 +18,8 @@ struct SavedStore {
   std::function<std::string(replica::StateMachine&)> replay;
   // The checkpoint's own folder, if it has one. It names the data if the origin does not.
   std::filesystem::path checkpoint;
+  // After the replay: the set version that the log had come to, if the checkpoint may not say so.
+  const int* set_version = nullptr;
 };
 
 // If it throws, it has removed what it wrote.

@@ -71,6 +71,8 @@ void Fields(StatementProgress& p, auto&& field) {
 namespace {
 
 constexpr int32_t kVersion = 1;
+// Of an unfinished merge's progress. Release 0.6.0 would take that for an update's.
+constexpr int32_t kMergeVersion = 2;
 constexpr std::string_view kDefinitionTag = "\xff\xffsd";
 constexpr std::string_view kProgressTag = "\xff\xffsp";
 constexpr std::string_view kChunkTag = "\xff\xffsr";
@@ -92,7 +94,7 @@ std::string ChunkKey(int64_t id, uint32_t chunk) {
 
 template <class T>
 T Decode(std::string_view record) {
-  return bson::DecodeRecord<T>(BodyOfRecord(record), kVersion, "a large statement's record");
+  return bson::DecodeRecord<T>(BodyOfRecord(record), kMergeVersion, "a large statement's record");
 }
 
 // A record that the snapshot lacks was logged by this process. So the id needs no read, at which
@@ -212,8 +214,9 @@ void StageProgress(Draft& draft, StatementProgress progress) {
 }
 
 std::pair<std::string, std::string> ProgressRecord(const StatementProgress& progress) {
+  const int32_t version = progress.merge && !progress.finished_ms ? kMergeVersion : kVersion;
   return {KeyOf(kProgressTag, progress.id),
-          MakeRecord(kNeverExpires, bson::EncodeRecord(progress, kVersion).bytes())};
+          MakeRecord(kNeverExpires, bson::EncodeRecord(progress, version).bytes())};
 }
 
 void StageChunk(Draft& draft, StatementProgress& progress, std::string_view results) {
