@@ -17,12 +17,10 @@ in doubt if a setback ends within 5 s after the time, or within the outage that 
 **Just after clocks are put right.** A lower reading of another member's clock is believed only after 2 s, since its message may have been delayed. Meanwhile the set's time was a second
 ahead, and passed for exact. Such entries are now marked late. `MajorityClock.TheTimeIsInDoubtUntilClocksThatWentBackAreBelieved` shows that.
 
-**It is still open** if clocks that are ahead are put right during an outage that outlasts their error. The argument that no fix exists ran as follows.
-In one history the clock is 10 s ahead for a write, and is put right while the set is
-down for 11 s. In another, a paused virtual machine resumes after 10 s with a right clock, takes the write and is down for 1 s. Their logs and their clocks from then on are the same, and the
-write is before the time in one and after it in the other. `tests/known/test_unseen_setback.py` keeps the case.
+**Clocks that are put right during an outage that outlasts their error** leave no trace in the log. That was first called unfixable, but an independent, model-run review noted that
+the archiver sees more than the log. It now [watches the set's clock](../design/archiver-as-witness.md), and the restore refuses the times that the clock passed twice.
+The tests are `test_clocks_that_are_put_right_in_a_long_outage_leave_only_their_error_in_doubt` and `test_a_jump_that_the_archiver_reads_only_after_an_outage_is_in_doubt`.
 
-**That argument is not sound,** as an independent, model-run review showed. P11 lets a restore fail, so two equal logs only show that both must be refused. Nor are the histories equal for the archiver,
-which in the test has a right clock and gets an entry that is stamped 10 s ahead.
-
-**Left to try.** Record that difference, and refuse the times that it spans. Only an archiver that was away, or has the same wrong clock, would remain.
+**It is still open if no archiver ran** from before that outage until after it. Take a set whose clocks are 10 s ahead, and are put right in an outage of 11 s. Take another whose clocks are right,
+and that does the same 10 s later and is down for 1 s. Their logs, and their clocks from then on, are equal, and nothing else saw them. So a restore must answer or refuse alike in both.
+The error can have any size, so refusing means refusing every time before every unwatched outage, which is the main use of an archive. `tests/known/test_unseen_setback.py` keeps the case.

@@ -3,6 +3,7 @@
 #include <deque>
 #include <future>
 
+#include "archive/clock_witness.h"
 #include "archive/folder.h"
 #include "archive/instant.h"
 #include "archive/slicer.h"
@@ -129,6 +130,10 @@ class Archiver {
   bool ReadLog(Head& head) try {
     log_source_.Choose();
     Batch batch = log_source_.ReadAfter(head.point);
+    std::ranges::copy(witness_.Watch(batch), std::back_inserter(unsaved_doubts_));
+    for (; !unsaved_doubts_.empty(); unsaved_doubts_.pop_back()) {
+      folder_.AddDoubt(unsaved_doubts_.back());
+    }
     if (batch.entries.empty()) return false;
     slicer_.Append(head, batch);
     if (head.next_base && head.point.position >= *head.next_base) TakeNextHead();
@@ -342,6 +347,8 @@ class Archiver {
   std::optional<Head> head_;      // Empty in a gap. It includes the pending entries.
   std::optional<Head> in_doubt_;  // Where that gap began, if an absent member may fill it.
   Slicer slicer_{folder_};
+  ClockWitness witness_;
+  std::vector<Doubt> unsaved_doubts_;
   int64_t reported_ms_ = 0;
   Deadline report_at_;
 

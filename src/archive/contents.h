@@ -60,6 +60,17 @@ struct Range {
   bool operator==(const Range&) const = default;
 };
 
+// Times about which the archiver saw more than the log shows. See clock_witness.h.
+struct Doubt {
+  enum Kind : uint8_t {
+    kPassedTwice,  // The clock showed them, was put back in an outage, and passed them again.
+    kFreeze,       // The clock's step over them may have taken that long.
+  };
+
+  Range times;
+  Kind kind = kPassedTwice;
+};
+
 class Contents {
  public:
   Contents(std::vector<Base> bases, std::vector<Slice> slices);

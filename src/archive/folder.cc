@@ -33,7 +33,7 @@ namespace fs = std::filesystem;
 
 constexpr uint8_t kVersion = 1;
 constexpr std::string_view kBases = "bases", kFiles = "files", kSlices = "slices",
-                           kDrafts = ".partial";
+                           kDrafts = ".partial", kDoubts = "doubts";
 constexpr std::array kSubfolders = {kBases, kFiles, kSlices, kDrafts};
 
 // 0 if nothing is there.
@@ -156,6 +156,16 @@ Contents Folder::Scan(const OnDamage& on_damage) const {
   return {std::move(bases), std::move(slices)};
 }
 
+bool Folder::IsInDoubt(int64_t time_ms, Doubt::Kind kind) const {
+  return std::ranges::any_of(List(root_ / kDoubts), [&](const std::string& name) {
+    const auto numbers = ParseName<3>(name);
+    if (!numbers) return false;
+    const auto [earliest_ms, latest_ms, named_kind] = *numbers;
+    return named_kind == kind && std::cmp_less_equal(earliest_ms, time_ms) &&
+           std::cmp_less_equal(time_ms, latest_ms);
+  });
+}
+
 std::string Folder::ReadChecked(const Slice& slice) const {
   const fs::path path = PathOf(slice);
   RequireSize(path, slice.bytes);
@@ -230,6 +240,13 @@ void Folder::AddSlice(Slice slice, std::span<const raft::Entry> entries) const {
   Add(PathOf(slice), bytes);
 }
 
+void Folder::AddDoubt(const Doubt& doubt) const {
+  const std::string name =
+      fmt::format("{:011x}-{:011x}-{:x}", std::max<int64_t>(doubt.times.earliest_ms, 0),
+                  doubt.times.latest_ms, uint8_t{doubt.kind});
+  Add(root_ / kDoubts / name, std::string(1, kVersion));
+}
+
 std::map<uint64_t, uint64_t> Folder::StoredFiles() const {
   std::map<uint64_t, uint64_t> checksums;
   for (const std::string& name : List(root_ / kFiles)) {
@@ -281,6 +298,12 @@ bool Folder::Remove(const Contents::Expired& expired) const {
   }
   std::error_code not_empty;
   for (const fs::path& hour : hours) fs::remove(hour, not_empty);
+  for (const std::string& name : List(root_ / kDoubts)) {
+    const auto numbers = ParseName<3>(name);
+    if (numbers && std::cmp_less((*numbers)[1], expired.before_ms)) {
+      fs::remove(root_ / kDoubts / name);
+    }
+  }
   return removed_base;
 }
 

@@ -22,6 +22,7 @@ class Folder {
   // Reads the manifests and the names of slices. What it cannot use is left out. A manifest that
   // may be whole, and could not be read, is reported with Code::kFileStreamFailed.
   Contents Scan(const OnDamage& on_damage) const;
+  bool IsInDoubt(int64_t time_ms, Doubt::Kind kind) const;
   // These throw for a file that is missing, damaged or unreadable.
   void CheckSlice(const Slice& slice) const { ReadChecked(slice); }
   std::vector<raft::Entry> ReadSlice(const Slice& slice) const;
@@ -35,6 +36,7 @@ class Folder {
   void RequireInPlace() const;
   // It fills in the slice's size and checksum.
   void AddSlice(Slice slice, std::span<const raft::Entry> entries) const;
+  void AddDoubt(const Doubt& doubt) const;
   // The checksums of the bases' files, by identity. Also those of a base that was never finished.
   std::map<uint64_t, uint64_t> StoredFiles() const;
   // Throws Code::kOutOfDiskSpace unless that many bytes fit, and then perhaps some hours of slices.

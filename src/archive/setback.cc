@@ -17,8 +17,11 @@ constexpr int64_t kLookAheadMs = 3'600'000;
 // clock was right, so a place is certain only if no other stretch or outage can hold that time.
 class Crossings {
  public:
-  Crossings(const Base& base, int64_t time_ms)
-      : time_ms_(time_ms), last_(base.point.position), clock_ms_(base.time_ms) {}
+  Crossings(const Base& base, int64_t time_ms, bool may_be_in_freeze)
+      : time_ms_(time_ms),
+        may_be_in_freeze_(may_be_in_freeze),
+        last_(base.point.position),
+        clock_ms_(base.time_ms) {}
 
   void Add(const raft::Entry& entry) {
     if (entry.kind != raft::EntryKind::kData || entry.position <= last_) return;  // Slices overlap.
@@ -85,7 +88,7 @@ class Crossings {
     const bool shows = step.ms <= kLongestStepMs;
     if (shown_.empty()) {
       in_doubt_ |= unproved_jump_ms_.has_value() || step.follows_late;
-      if (!shows) unproved_jump_ms_ = step.may_be_outage ? kOutage : step.ms;
+      if (!shows) unproved_jump_ms_ = step.may_be_outage || may_be_in_freeze_ ? kOutage : step.ms;
       if (!shows && skipped_.empty()) skipped_to_ms_ = clock_ms_ + step.ms;
       shown_after_jump_ = jumped_;
     } else if (step.ms < kLongestOutageMs) {
@@ -107,6 +110,7 @@ class Crossings {
   }
 
   const int64_t time_ms_;
+  const bool may_be_in_freeze_;
   Position last_;
   int64_t clock_ms_;
   int64_t stamp_ms_ = 0;
@@ -129,6 +133,12 @@ class Crossings {
 
 std::optional<Position> LastBeforeSetbackTime(const Folder& folder, const Contents& contents,
                                               const Base& base, int64_t time_ms) {
+  if (folder.IsInDoubt(time_ms, Doubt::kPassedTwice)) {
+    Fail(Code::kInvalidOptions,
+         "the archive cannot tell when {} was, since the set's clocks went back past it during an "
+         "outage. Try a time from before they were wrong, or after the outage",
+         FormatInstant(time_ms));
+  }
   const std::vector<const Slice*> log = contents.LogAfter(base.point);
   const int64_t passed_ms = contents.LogAfter(base.point, time_ms).back()->time_ms;
   std::optional<int64_t>
@@ -154,7 +164,7 @@ std::optional<Position> LastBeforeSetbackTime(const Folder& folder, const Conten
   std::erase_if(unexplained, [](const auto& each) { return each.second < 2; });
   if (!stood_ms && unexplained.empty()) return std::nullopt;
 
-  Crossings crossings(base, time_ms);
+  Crossings crossings(base, time_ms, folder.IsInDoubt(time_ms, Doubt::kFreeze));
   for (const Slice* slice : contents.LogAfter(base.point, stood_ms ? *stood_ms + 1 : time_ms)) {
     for (const raft::Entry& entry : folder.ReadSlice(*slice)) crossings.Add(entry);
   }

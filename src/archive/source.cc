@@ -8,6 +8,11 @@
 #include "log/frame.h"
 
 namespace underway::archive {
+namespace {
+
+int64_t SteadyMillis() { return Clock::now().time_since_epoch() / std::chrono::milliseconds(1); }
+
+}  // namespace
 
 std::string SetGuard::Check(bson::View reply) {
   std::string id(ToString(Field(reply, "setId")));
@@ -59,7 +64,9 @@ Batch Source::Read(const std::string& member, Point point) {
   do {  // One large entry takes several replies.
     bson::Builder request = client::Command("readLog", point.position.number());
     request.Add("history", point.history).Add("offset", uint64_t{bytes.size()});
+    batch.asked_ms = SteadyMillis();
     reply = client_.RunOn(member, "admin", request.Finish());
+    batch.answered_ms = SteadyMillis();
     batch.set_id = guard_.Check(reply);
     if (const auto lost = bson::Optional(reply, "lost", bson::ToString)) {
       Fail(Code::kChangeStreamHistoryLost, "{}", *lost);
@@ -69,6 +76,7 @@ Batch Source::Read(const std::string& member, Point point) {
   if (Checksum(bytes) != static_cast<uint64_t>(ToInteger(Field(reply, "checksum")))) {
     Fail(Code::kDataCorruptionDetected, "the log arrived damaged from {}", member);
   }
+  batch.set_ms = bson::Optional(reply, "setTime", bson::ToInteger);
   batch.entries = log::DecodeEntries(raft::Payload(std::move(bytes)));
   if (batch.entries.empty()) return batch;
   batch.more = ToBool(Field(reply, "more"));

@@ -31,6 +31,10 @@ struct Batch {
   int64_t time_ms = 0;  // Of its last stamp that is not late, or 0.
   bool more = false;    // The member has further entries already.
   std::string set_id;
+  // The set's time, if the member told it. That was between these readings of the steady clock.
+  std::optional<int64_t> set_ms;
+  int64_t asked_ms = 0;
+  int64_t answered_ms = 0;
 };
 
 class Source {

@@ -1,6 +1,7 @@
 """Neither a wrong clock nor a restart of the archiver makes a restore miss a write."""
 
 import datetime
+import signal
 import time
 
 import pytest
@@ -94,6 +95,25 @@ def test_a_freeze_is_not_taken_for_a_jump_that_a_setback_undid(make_set, tmp_pat
     assert "cannot tell when" in archive.refusal(during)
 
 
+def test_nor_is_a_freeze_that_the_steady_clock_partly_missed(make_set, tmp_path):
+    """KB1480"""
+    members, member = one_member_with_a_clock(make_set)
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        members.client.shop.other.insert_one({})
+        member.pause()
+        time.sleep(3.4)  # A pause of 4 s would show in the log.
+        during = instant()
+        shift_clock(member, 2)
+        member.resume()
+        members.client.shop.notes.insert_one({})
+        archive.reach()
+        shift_clock(member, -3.5)
+        members.client.shop.other.insert_one({})
+        end = shifted(2)
+        wait_until(lambda: archive.reach() > end, "the stamps to move again")
+    assert "cannot tell when" in archive.refusal(during)
+
+
 def shifted(seconds):
     later = datetime.datetime.fromisoformat(instant()) + datetime.timedelta(seconds=seconds)
     return later.isoformat(timespec="milliseconds").replace("+00:00", "Z")
@@ -107,6 +127,23 @@ def show_a_false_time(members, archive, ahead):
     members.client.shop.other.insert_one({})
     wait_until(lambda: archive.status()["latest"] >= shown, "the false time to be saved")
     return shown
+
+
+def test_a_jump_that_the_archiver_reads_only_after_an_outage_is_in_doubt(make_set, tmp_path):
+    """KB1521"""
+    members, member = one_member_with_a_clock(make_set)
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        archive.process.send_signal(signal.SIGSTOP)
+        shift_clock(member, 7)
+        members.client.shop.notes.insert_one({"_id": 1})
+        member.stop()
+        shift_clock(member, 0)
+        during = instant()
+        time.sleep(8)
+        members.start()
+        archive.process.send_signal(signal.SIGCONT)
+        archive.reach()
+    assert "cannot tell when" in archive.refusal(during)
 
 
 def test_a_time_that_only_a_fast_clock_has_shown_is_out_of_range(make_set, tmp_path):
@@ -137,6 +174,44 @@ def test_a_time_in_an_outage_is_not_where_a_fast_clock_showed_it(make_set, tmp_p
         end = shifted(5)
         wait_until(lambda: archive.reach() > end, "the stamps to move again")
     assert "cannot tell when" in archive.refusal(shown)
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("size", [1, 3])
+def test_clocks_that_are_put_right_in_a_long_outage_leave_only_their_error_in_doubt(
+    make_set, tmp_path, size
+):
+    """KB1521"""
+    members = make_set(size, start=False)
+    for member in members.members:
+        shift_clock(member, 4)
+    with Archive(tmp_path / "archive", members.start().uri) as archive:
+        members.client.shop.notes.insert_one({"_id": 1})
+        written = shifted(4)
+        wait_until(lambda: archive.status()["latest"] > written, "the archive")
+        members.kill_all()
+        during, later = archive.status()["latest"], shifted(5)
+        for member in members.members:
+            shift_clock(member, 0)
+        wait_until(lambda: instant() > later, "the clocks' error to pass")
+        members.start().client.shop.notes.insert_one({"_id": 2})
+        archive.reach()
+    assert "cannot tell when" in archive.refusal(during)
+    assert notes(archive.restore(make_set, later)) == [1]
+
+
+def test_an_outage_of_clocks_that_stay_ahead_leaves_no_doubt(make_set, tmp_path):
+    members, member = one_member_with_a_clock(make_set)
+    shift_clock(member, 3600)
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        before = shifted(3600)
+        members.client.shop.notes.insert_one({"_id": 1})
+        members.kill_all()
+        members.start().client.shop.notes.insert_one({"_id": 2})
+        after = shifted(3600)
+        wait_until(lambda: archive.status()["latest"] > after, "the archive")
+    assert not archive.files("doubts")
+    assert notes(archive.restore(make_set, before)) == []
 
 
 @pytest.mark.timed
