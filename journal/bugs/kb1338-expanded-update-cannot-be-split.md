@@ -10,3 +10,6 @@
 whole values, so other events are as they were. An entry that 0.6.0 logged holds no whole document, and still fails openly.
 
 **Test.** `test_an_update_of_very_many_fields_reaches_a_stream`.
+
+**Why the rest has no fix.** The description of such an old entry is one field of over 16 MiB, and a reply cannot split a field. A `replace`, or a description by whole values, needs the document as it was
+then, which neither the entry nor the store has. Leaving out `disambiguatedPaths` would let a consumer take the numerals for places in arrays. `tests/known/test_old_events.py` keeps the case.

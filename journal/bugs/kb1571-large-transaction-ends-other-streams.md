@@ -10,4 +10,9 @@
 
 **Test.** `test_a_stream_of_another_collection_does_not_need_its_early_entries`.
 
-**Not covered.** Nothing holds the log for an open transaction. A stream whose scope includes it still says, in that case, that the history is gone.
+**Streams of the transaction's own collections** still failed, since nothing held the log. Now a member without history keeps the log from each entry with such events for two minutes after it applies it,
+as it does for a member that is behind. That is a transaction's longest life, and as long again for streams. `test_a_log_without_history_is_held_for_its_events` shows it.
+
+**Not covered.** The hold ends at the log's limit, 256 MiB above `--log-retention-mb`, and at a restart. Past the limit no fix exists, since that is the size that the operator allowed. Keeping the hold through a
+restart would need a record in the store, and was not built: a restart ends the leader's transactions, and other members keep their holds. The stream says that its history is gone, as P10 allows.
+`tests/known/test_old_events.py` keeps the case.

@@ -10,6 +10,7 @@
 #include "apply/leftover_thread.h"
 #include "apply/pieces.h"
 #include "apply/pins.h"
+#include "apply/recent_positions.h"
 #include "apply/step_writer.h"
 #include "base/logging.h"
 #include "base/metrics.h"
@@ -24,6 +25,8 @@ namespace {
 using store::Step;
 
 constexpr std::chrono::milliseconds kLeastWeighingRest{500};
+// A transaction lasts up to a minute, and streams get another to read it.
+constexpr std::chrono::minutes kEventsAheadTime{2};
 // A step ends once its entries reach this size, so that memtables and jobs get their turn.
 constexpr size_t kStepBytes = 4 << 20;
 // The check between steps leaves room for a step of this size.
@@ -295,7 +298,9 @@ struct Applier::State {
                    [&](effect::Piece& piece) { TakePiece(position, piece, committed.payload); },
                    [&](catalog::Change& change) { ChangeCatalog(position, change, entry.wall_ms); },
                    [&](effect::Pin& pin) { Pin(position, pin); },
-                   [](effect::Tick&) {},
+                   [&](effect::Tick& tick) {
+                     if (!tick.events_ahead.empty()) events_ahead.Add(position);
+                   },
                    [&](effect::Transaction& transaction) {
                      TakeTransaction(position, std::move(transaction), committed.payload.size());
                    },
@@ -318,6 +323,7 @@ struct Applier::State {
   Position in_hand = 0;
   std::atomic<Position> changed_at;  // No later entry has changed what readers see.
   RecentStamps stamps;
+  RecentPositions events_ahead{kEventsAheadTime};
   Stamp stamp_in_hand;  // `stamps` may be ahead of it after a refusal.
   Stamp stamp_before;
   Stamp stored_stamp;
@@ -388,6 +394,8 @@ void Applier::OnEntries(EntriesListener listener) {
 }
 
 const RecentStamps& Applier::stamps() const { return state_->stamps; }
+
+Position Applier::FirstEventsAhead() const { return state_->events_ahead.First(); }
 
 std::shared_ptr<const store::Snapshot> Applier::UnchangedSince(Position position) const {
   std::shared_ptr<const store::Snapshot> snapshot = state_->store.Current();

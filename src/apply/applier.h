@@ -37,6 +37,9 @@ class Applier {
   void OnInstalled();
 
   const RecentStamps& stamps() const;
+  // The first entry with events of a transaction that may be open, or have just committed. Else
+  // kMaxPosition. Any thread.
+  Position FirstEventsAhead() const;
 
   // Called on the apply thread, with the snapshot just published, after each entry that changes
   // the catalog, and when an index is given up. It must not block. Listeners stay until the applier

@@ -29,6 +29,7 @@ class StoreMachine final : public replica::StateMachine {
     return store_.Current()->HistoryIdAt(position);
   }
   const RecentStamps& stamps() override { return applier_.stamps(); }
+  Position FirstEventsAhead() override { return applier_.FirstEventsAhead(); }
   Position DurablePosition() override { return store_.DurablePosition(); }
   runtime::DiskLedger& ledger() override { return *store_.ledger(); }
   void UpdateLedger() override { store_.UpdateLedger(); }

@@ -243,6 +243,9 @@ void Retention::Trim(const raft::Status& status, Position needed) {
 
   const Position durable = std::min(machine.DurablePosition(), status.applied);
   needed = std::min({needed, durable, NeededByMembers(log->index().base().position)});
+  if (resources_.options.history_time.count() == 0) {
+    needed = std::min(needed, machine.FirstEventsAhead() - 1);
+  }
   std::optional<Position> base =
       std::max(log->TrimPoint(needed, keep), log->TrimPoint(durable, LimitBytes(held_bytes)));
   if (!base && log->index().base().position == 0) {

@@ -39,6 +39,8 @@ class StateMachine {
   virtual uint64_t HistoryIdAt(Position position) = 0;
   // Of the entries applied. Any thread.
   virtual const RecentStamps& stamps() = 0;
+  // The first entry with events that streams may soon have to go back for. Any thread.
+  virtual Position FirstEventsAhead() { return kMaxPosition; }
   // No crash takes the state back before this position. Any thread.
   virtual Position DurablePosition() = 0;
   // Of the disk that it is stored on. UpdateLedger enters its needs there. Any thread.

@@ -1,11 +1,12 @@
 """Streams follow transactions whose writes take more to describe than one entry may hold."""
 
 import os
+import time
 
 import pytest
 from harness import wait_until
 from job_tools import make_leader
-from replica_tools import SHORT_RETENTION, outrun_retention
+from replica_tools import SHORT_RETENTION, segments, write_padding
 from stream_tools import RandomWrites, contents, replay, take, take_through
 
 IMAGES = {"changeStreamPreAndPostImages": {"enabled": True}}
@@ -63,18 +64,48 @@ def test_its_events_are_those_of_the_same_writes_in_a_small_transaction(db, opti
     assert events_of(padding=1 << 20) == events_of(padding=1)
 
 
-def test_a_stream_of_another_collection_does_not_need_its_early_entries(make_set):
+def test_a_log_without_history_is_held_for_its_events(make_set):
+    """KB1571"""
     members = make_set(1, SHORT_RETENTION)
+    scans = members.client.shop.scans
+    scans.insert_one({"_id": 1})
+    with members.client.start_session() as session:
+        session.start_transaction()
+        rewrite(scans, session)
+        for _ in range(8):  # The log would be trimmed five times a second.
+            write_padding(members, 4)
+            time.sleep(0.2)
+        with scans.watch() as stream:
+            session.commit_transaction()
+            assert stream.next()["fullDocument"]["version"] == 1
+
+
+def commit_and_lose_early_entries(make_set, watched):
+    """Returns the database, and a token from just before the commit."""
+    members = make_set(1, ["--log-retention-mb", 32])
+    [member] = members.members
     shop = members.client.shop
     shop.scans.insert_one({"_id": 1})
     with members.client.start_session() as session:
         session.start_transaction()
         rewrite(shop.scans, session)
-        outrun_retention(members)
-        with shop.invoices.watch() as stream:
-            session.commit_transaction()
-            shop.invoices.insert_one({"_id": "after"})
-            assert stream.next()["documentKey"] == {"_id": "after"}
+        early = segments(member)[-1]
+        wait_until(lambda: write_padding(members) or segments(member)[-1] > early, "a segment")
+        write_padding(members, 33)
+        with shop[watched].watch() as stream:
+            token = stream.resume_token
+        session.commit_transaction()
+    member.restart()  # It forgets that it held the log.
+    members.leader()
+    wait_until(lambda: segments(member)[0] > early, "the log to be trimmed")
+    return shop, token
+
+
+def test_a_stream_of_another_collection_does_not_need_its_early_entries(make_set):
+    shop, token = commit_and_lose_early_entries(make_set, "invoices")
+    shop.invoices.insert_one({"_id": "after"})
+    with shop.invoices.watch(resume_after=token) as stream:
+        assert stream.next()["documentKey"] == {"_id": "after"}
 
 
 def test_beside_a_member_of_0_6_0_it_gives_what_became_of_each_document(make_set, release_0_6_0):
