@@ -27,20 +27,43 @@ LocalTime LocalTime::Now() {
 void MajorityClock::SetVoters(std::vector<MemberId> others) {
   others_ = std::move(others);
   Rank();
+  RankPassed();
 }
 
 void MajorityClock::Hear(const MemberId& member, int64_t wall_ms, LocalTime now,
                          int64_t round_trip_ms) {
   const Reading reading{wall_ms - now.steady_ms, now.steady_ms};
   Reading& kept = readings_.try_emplace(member, reading).first->second;
+  const int64_t passed_ms =
+      std::min(now.steady_ms + kept.reached_from_steady_ms, wall_ms + kept.reached_from_wall_ms);
   if (reading.offset_ms >= kept.offset_ms || now.steady_ms - kept.steady_ms >= kBestReadingMs) {
-    kept = reading;
+    kept.offset_ms = reading.offset_ms;
+    kept.steady_ms = reading.steady_ms;
   }
   kept.last_wall_ms = wall_ms;
   const bool fell = reading.offset_ms < kept.offset_ms - kToleranceMs;
   kept.doubted_until_ms = fell ? kept.steady_ms + kBestReadingMs + kCarryMs : -kNoBound;
   kept.round_trip_ms = round_trip_ms;
   Rank();
+
+  // It counts anew from a time that is reached, or from clocks that have gone back since.
+  const int64_t reached_ms = known_ ? ReachedMillis(now) : -kNoBound;
+  kept.passed_ms = std::min({std::max(passed_ms, reached_ms), now.wall_ms, NowMillis(now)});
+  if (known_ && kept.passed_ms != passed_ms) {
+    kept.reached_from_steady_ms = kept.passed_ms - now.steady_ms;
+    kept.reached_from_wall_ms = kept.passed_ms - wall_ms;
+  }
+  RankPassed();
+}
+
+void MajorityClock::RankPassed() {
+  std::vector<int64_t> passed;
+  for (const MemberId& voter : others_) {
+    const auto found = readings_.find(voter);
+    passed.push_back(found != readings_.end() ? found->second.passed_ms : -kNoBound);
+  }
+  std::ranges::sort(passed, std::greater());
+  passed_ms_ = passed.empty() ? -kNoBound : passed[(passed.size() + 1) / 2 - 1];
 }
 
 void MajorityClock::Rank() {
@@ -81,6 +104,10 @@ int64_t MajorityClock::Carried(LocalTime now, int64_t offset_ms) const {
 
 int64_t MajorityClock::ReachedMillis(LocalTime now) const {
   return Bounded(now, Carried(now, reached_by_others_), Carried(now, reached_with_own_));
+}
+
+int64_t MajorityClock::PassedMillis(LocalTime now) const {
+  return std::max(ReachedMillis(now), std::min({passed_ms_.load(), now.wall_ms, NowMillis(now)}));
 }
 
 // The others' silence must not hold dates back, so their upper bound has no ceiling.

@@ -38,6 +38,9 @@ class MajorityClock {
   // A time that a majority's clocks have reached, or all that were heard if those are fewer. Use it
   // for what cannot be undone.
   int64_t ReachedMillis(LocalTime now = LocalTime::Now()) const;
+  // ReachedMillis, or a time that was reached earlier, plus as much as a majority's clocks have
+  // each gone on since. So a clock that is behind still helps, once another is no longer heard.
+  int64_t PassedMillis(LocalTime now = LocalTime::Now()) const;
   // The best guess: the median of this member's clock and those that it has heard. In a tie it is
   // the later one, since a document with too early a date would expire too soon.
   int64_t NowMillis(LocalTime now = LocalTime::Now()) const;
@@ -59,9 +62,14 @@ class MajorityClock {
     int64_t round_trip_ms = 0;
     // If that was far lower, it was delayed or the clock has gone back. This steady time tells.
     int64_t doubted_until_ms = -kNoBound;
+    // A time that was reached, less what this member's steady clock and that member's clock showed.
+    int64_t reached_from_steady_ms = -kNoBound;
+    int64_t reached_from_wall_ms = -kNoBound;
+    int64_t passed_ms = -kNoBound;  // By both clocks, when it was last heard.
   };
 
   void Rank();
+  void RankPassed();
   int64_t Carried(LocalTime now, int64_t offset_ms) const;
 
   std::vector<MemberId> others_;
@@ -70,6 +78,7 @@ class MajorityClock {
   std::atomic<int64_t> doubted_until_ms_ = -kNoBound;
   std::atomic<bool> one_is_minority_ = false;
   std::atomic<int64_t> ceiling_ms_ = kNoBound;  // No later time counts as reached.
+  std::atomic<int64_t> passed_ms_ = -kNoBound;
   std::atomic<int64_t> longest_round_trip_ms_ = 0;
   // Offsets, as in a Reading.
   std::atomic<int64_t> reached_by_others_ = -kNoBound;  // By a majority without this member.

@@ -102,7 +102,7 @@ class Expiry {
     const replica::MajorityClock& clock = replica_.clock();
     const Blocks blocks(snapshot->catalog(), definition.ns);
     if (view == nullptr || !clock.known() || blocks.CoverAll()) return {};
-    const int64_t cutoff_ms = clock.ReachedMillis() - *index.spec.expire_after_seconds * 1000;
+    const int64_t cutoff_ms = clock.PassedMillis() - *index.spec.expire_after_seconds * 1000;
     store::KeyRange range =
         DatesBefore(cutoff_ms, index::IsDescending(index.spec.key.view().front().value));
     range.begin = std::max(range.begin, from);

@@ -12,8 +12,8 @@ from replica_tools import shift_clock
 from replication.test_clocks import DAY, write
 
 
-@known_bug("KB748", "expiry waits for the slow clock that the majority needs")
-def test_documents_expire_beside_a_slow_clock_and_a_dead_member(make_set):
+@known_bug("KB748", "a leader that has heard only a slow clock since its start lets nothing expire")
+def test_documents_expire_after_a_restart_beside_a_slow_clock_and_a_dead_member(make_set):
     members = make_set(3, start=False)
     right, slow, dead = members.members
     shift_clock(slow, -DAY)
@@ -21,6 +21,9 @@ def test_documents_expire_beside_a_slow_clock_and_a_dead_member(make_set):
     drafts = right.client.shop.drafts
     drafts.create_index("saved", expireAfterSeconds=0)
     dead.kill()
+    right.restart()
+    make_leader(members, right)
+    drafts = members.client.shop.drafts
     write(right.client)
     soon = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=3)
     drafts.insert_one({"saved": soon})

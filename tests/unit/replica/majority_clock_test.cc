@@ -44,6 +44,46 @@ TEST(MajorityClock, StampsPassOverAClockThatIsFarBehindThemAtABoundedPace) {
   EXPECT_EQ(clock.StampMillis(kTrue - kDay - 100, 100, {kTrue, 0}), kTrue - kDay);
 }
 
+// Member b is a day behind. Member c was last heard at the start, and b 9 s later.
+void HearSlowClockAlone(MajorityClock& clock, int64_t error_ms = 0) {
+  clock.SetVoters({"b", "c"});
+  clock.Hear("c", kTrue + error_ms, {kTrue + error_ms, 0});
+  for (const int64_t ms : {0, 9000})
+    clock.Hear("b", kTrue - kDay + ms, {kTrue + error_ms + ms, ms});
+}
+
+TEST(MajorityClock, AClockThatIsBehindStillTellsHowMuchTimeHasPassed) {
+  MajorityClock clock;
+  HearSlowClockAlone(clock);
+  EXPECT_EQ(clock.PassedMillis({kTrue + 9000, 9000}), kTrue + 9000);
+  EXPECT_EQ(clock.PassedMillis({kTrue + 99'000, 99'000}), kTrue + 9000);
+}
+
+TEST(MajorityClock, NoJumpOfOneMembersClocksMakesTimePass) {
+  for (int jumps = 1; jumps < 8; ++jumps) {
+    const bool own_wall = (jumps & 1) != 0, steady = (jumps & 2) != 0, other = (jumps & 4) != 0;
+    if (other && (own_wall || steady)) continue;
+    MajorityClock clock;
+    HearSlowClockAlone(clock);
+    for (int64_t ms = 10'000; ms < 20'000; ms += 200) {
+      const LocalTime now{kTrue + ms + (own_wall ? kDay : 0), ms + (steady ? kDay : 0)};
+      clock.Hear("b", kTrue - kDay + ms + (other ? 3 * kDay : 0), now);
+      EXPECT_LE(clock.PassedMillis(now), kTrue + ms) << jumps;
+    }
+  }
+}
+
+TEST(MajorityClock, ATimeThatAMajorityHasTakenBackIsNotCarriedOn) {
+  MajorityClock clock;
+  HearSlowClockAlone(clock, kDay);
+  for (int64_t ms = 10'000; ms < 20'000; ms += 200) {
+    const LocalTime now{kTrue + kDay + ms, ms};
+    clock.Hear("c", kTrue + ms, now);
+    clock.Hear("b", kTrue - kDay + ms, now);
+    EXPECT_LE(clock.PassedMillis(now), kTrue + ms);
+  }
+}
+
 TEST(MajorityClock, TheTimeIsInDoubtUntilClocksThatWentBackAreBelieved) {
   MajorityClock clock;
   clock.SetVoters({"b", "c"});
