@@ -11,5 +11,6 @@
 **In 0.6.1.** A user who may read `admin` but not the users now finds `system.users` listed, so its dump of everything fails. An old collection in `config` or `local`
 is an obstacle to a mirror of a whole Underway set. The tests are `test_a_dump_has_the_users_or_fails` and `test_reserved_databases.py`.
 
-**Still open.** `mongodump` passes over `config` and `local` by itself, whatever the set answers. The set could only fail the tool's list of databases, which would
-stop every nightly dump after the upgrade. So the manual says to rename such collections, or to dump them with `--db`.
+**Old collections in `config` and `local`.** `mongodump` passes over those databases by itself. So while such a collection exists, the set fails that tool's list of databases, and names the collection and the remedy.
+That was first rejected, since it stops a nightly dump. But only sets with such collections are stopped, one rename ends it, and their dumps were incomplete. A dump with `--db` works as before.
+The tool is known by the name in its handshake, which release 100.13 keeps even if its URI has an `appName`. The test is `test_a_dump_that_would_lack_an_old_collection_of_config_fails`.

@@ -174,7 +174,19 @@ void ListCollections(Call& call) {
 }
 
 // A user sees the databases that it may read.
+void RefuseIncompleteDump(Call& call) {
+  for (const auto& [ns, collection] : call.snapshot()->catalog().collections) {
+    if (!catalog::IsReserved(ns) || !call.Allows(auth::Level::kMonitor, DatabaseOf(ns))) continue;
+    Fail(
+        Code::kIllegalOperation,
+        "a dump of all databases would leave out {}, since mongodump passes over config and local. "
+        "Rename it into another database, or dump each database with --db",
+        ns);
+  }
+}
+
 void ListDatabases(Call& call) {
+  if (call.client().driver.is_mongodump) RefuseIncompleteDump(call);
   const bool name_only = call.arguments().Flag("nameOnly");
   std::map<std::string_view, int64_t> bytes_by_database;
   if (!DumpedSystemCollections(call).empty()) bytes_by_database[auth::kAdminDatabase] = 0;

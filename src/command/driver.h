@@ -26,6 +26,8 @@ struct Driver {
   bool needs_long_notice = false;
   // The command line of release 0.5 sends a configuration back with its hosts alone.
   bool drops_placements = false;
+  // By its default name. It passes over the databases config and local without a word.
+  bool is_mongodump = false;
 
   // PyMongo decides once, at the handshake, whether a pooled connection has sessions. It has none
   // if the member was neither primary nor secondary: transactions fail on it, and a retried write

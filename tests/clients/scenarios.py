@@ -239,17 +239,23 @@ def test_the_manuals_restore_keeps_indexes_and_invalid_documents(make_set, tmp_p
     assert target.client.shop.command("usersInfo")["users"]
 
 
-@known_bug("KB725", "mongodump passes over config and local by itself")
-def test_a_dump_has_an_old_collection_of_config_or_fails(make_set, older, tmp_path):
+def test_a_dump_that_would_lack_an_old_collection_of_config_fails(make_set, older, tmp_path):
+    """KB725"""
     members = make_set(1, start=False)
     [member] = members.members
     member.binary = older
     members.start().client.config.settings2.insert_one({})
     member.stop()
     member.binary = BINARY
-    command = ("mongodump", "--uri", members.start().uri, "--out", tmp_path / "dump")
-    dump = subprocess.run(command, timeout=TIMEOUT)
-    assert dump.returncode != 0 or (tmp_path / "dump" / "config" / "settings2.bson").exists()
+    members.start()
+    command = ("mongodump", "--uri", members.uri + "&appName=nightly", "--out", tmp_path / "dump")
+    dump = subprocess.run(command, capture_output=True, timeout=TIMEOUT)
+    assert dump.returncode != 0 and b"config.settings2" in dump.stderr
+    run(*command, "--db=config")
+    assert (tmp_path / "dump" / "config" / "settings2.bson").exists()
+    members.client.admin.command("renameCollection", "config.settings2", to="shop.settings2")
+    run(*command)
+    assert (tmp_path / "dump" / "shop" / "settings2.bson").exists()
 
 
 def test_a_dump_has_the_users_or_fails(make_set, tmp_path):
