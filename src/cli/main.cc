@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/resource.h>
 
@@ -48,6 +49,13 @@ class PlainHelp : public CLI::Formatter {
     return text;
   }
 };
+
+// Otherwise a file or a socket would take the number of a closed one, and get the log's lines.
+void FillStandardStreams() {
+  for (int stream = 0; stream < 3; ++stream) {
+    if (fcntl(stream, F_GETFD) < 0 && open("/dev/null", O_RDWR) != stream) std::_Exit(kExitFailure);
+  }
+}
 
 // Members, generators and fleets all need more files than the usual soft limit.
 void RaiseFileLimit() {
@@ -100,6 +108,7 @@ void ReadIntegersAsDecimal(CLI::App& command) {
 
 int main(int argc, char** argv) {
   using namespace underway::cli;
+  FillStandardStreams();
   std::signal(SIGPIPE, SIG_IGN);
   RaiseFileLimit();
 

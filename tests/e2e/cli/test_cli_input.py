@@ -1,11 +1,12 @@
 """A command does what was typed, or nothing."""
 
 import json
+import os
 import subprocess
 
 import pytest
 from bson import DBRef, Decimal128
-from harness import BINARY, TIMEOUT, underway
+from harness import BINARY, TIMEOUT, underway, wait_until
 
 INVOICE = {"_id": 1, "vat": Decimal128("0.16"), "number": "ac"}
 
@@ -64,6 +65,18 @@ def test_a_full_standard_error_changes_no_outcome(shared_set, db, tmp_path):
     assert exit_code("backup", tmp_path / "backup") == 0
     assert exit_code("delete", db.c.full_name, '{"$unknown": 1}') == 1
     assert exit_code("delete", db.c.full_name, "[]") == 2
+
+
+def test_no_file_or_socket_takes_the_place_of_a_closed_standard_stream(make_set):
+    """KB1642"""
+    [member] = make_set(1, start=False).members
+    line = ["sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh", *member.command_line()]
+    with subprocess.Popen(line) as process:
+        try:
+            wait_until(member.hello, "the member")
+            assert {os.readlink(f"/proc/{process.pid}/fd/{n}") for n in range(3)} == {"/dev/null"}
+        finally:
+            process.terminate()
 
 
 def test_conditions_on_elements_and_references_pass(shared_set, db):
