@@ -11,4 +11,7 @@ users with a role on every database. The holder of the key reads as `local.__sys
 
 **Cost.** Under `--auth`, one leader's round a second for each member. A follower that is over 15 s behind makes a read wait until it has caught up.
 
-**Limit.** A dropped operator still gets the status and `/metrics` of such a member, and a cursor that was open goes on.
+**Open cursors** went on at first, since `getMore` passed for a local command. Now it needs current users too. The second test shows it. A cursor on a member without a leader thus ends after 15 s.
+
+**What stays open, and why.** A dropped operator still gets the status and `/metrics` of such a member. The member has the same disk and hears the same silence whether or not that operator was dropped
+elsewhere, so it admits both or neither. Admitting neither ends `underway status` and `/metrics` in every outage, which the manual promises. `tests/known/test_access.py` keeps the case.

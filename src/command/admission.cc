@@ -228,8 +228,9 @@ void AdmitChange(Call& call) {
 bool NeedsCurrentUsers(const Call& call) {
   const Command& command = *call.request().command;
   if ((command.traits & kWhileRecovering) != 0 || call.user() == nullptr) return false;
-  if (command.kind == Kind::kLocal) return (command.traits & kOnOperations) != 0;
-  return (command.kind == Kind::kRead || command.kind == Kind::kInspect) &&
+  if (command.kind == Kind::kLocal && (command.traits & kOnOperations) != 0) return true;
+  return (command.kind == Kind::kRead || command.kind == Kind::kInspect ||
+          command.name == "getMore") &&
          auth::User::Id(call.user()->database, call.user()->name) != member::Users::kKeyHolder;
 }
 

@@ -5,10 +5,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import TIMEOUT, wait_until
-from locked_set import ROOT, create_first_user, key_flags
+from locked_set import ROOT, create_first_user, key_flags, make_locked_set
 from refusals import refused
 
 UNAUTHORIZED = 13
+WITHOUT_LEADER = (11602, 13436)
 LOSSES = pytest.mark.parametrize("loss", [("dropUser", {}), ("updateUser", {"roles": []})])
 LONG_ZERO = {"$reduce": {"input": {"$range": [0, 10**6]}, "initialValue": "$zero", "in": "$$value"}}
 SLOW = {"$expr": {"$eq": [LONG_ZERO, 1]}}
@@ -180,6 +181,43 @@ def test_a_change_of_members_that_takes_effect_says_so(make_set, tmp_path):
     wait_until(lambda: members.client.admin.command("dropUser", "deputy"), "the drop")
     joiner.start()
     assert reply.result(TIMEOUT)["ok"]
+    shop.pool.shutdown()
+
+
+@LOSSES
+def test_a_write_that_waits_for_members_reports_only_its_counts(make_set, tmp_path, loss):
+    members = make_locked_set(make_set, tmp_path, 3)
+    shop, absent = Shop(members), members.followers()[0]
+    shop.root.few.insert_one({"_id": "secret"})
+    absent.kill()
+    documents = [{"_id": "new"}, {"_id": "secret"}]
+    insert = {"insert": "few", "documents": documents, "writeConcern": {"w": 3}}
+    reply = shop.send(shop.ana, insert, check=False)
+    wait_until(lambda: shop.root.few.find_one({"_id": "new"}), "the write")
+    shop.revoke(loss)
+    absent.start()
+    outcome = reply.result(TIMEOUT)
+    shop.pool.shutdown()
+    assert (outcome["n"], outcome["writeErrors"][0]["code"]) == (1, 11000)
+    assert "secret" not in str(outcome)
+
+
+@LOSSES
+def test_a_read_of_the_log_that_waits_for_a_leader_gives_no_entry(make_set, tmp_path, loss):
+    members = make_locked_set(make_set, tmp_path, 3)
+    shop, late = Shop(members), members.followers()[0]
+    shop.root.command("updateUser", "ana", roles=[{"role": "archive", "db": "admin"}])
+    login = {"username": "ana", "password": "secret-word", "authSource": shop.root.name}
+    admin = late.new_client(**login).admin
+    base = wait_until(lambda: admin.command("openCheckpoint"), "the role")
+    read = {"readLog": base["position"], "history": base["history"]}
+    assert "data" in admin.command(read)
+    # It gets the request before it has applied the loss, and then catches up with the leader.
+    late.pause()
+    reply = shop.pool.submit(admin.command, read)
+    shop.revoke(loss)
+    late.resume()
+    assert reply.exception(TIMEOUT).details["code"] in (UNAUTHORIZED, *WITHOUT_LEADER)
     shop.pool.shutdown()
 
 

@@ -80,6 +80,7 @@ def test_a_member_that_has_long_had_no_leader_is_read_only_with_the_key(make_set
         read(survivor.new_client(**key_holder))
     logged_in = survivor.new_client()
     wait_until(lambda: read(logged_in), "the document")
+    cursor = logged_in.shop.c.aggregate([], batchSize=0)
     members.kill_together([member for member in members.members if member is not survivor])
 
     def asks_for_the_key():
@@ -89,6 +90,8 @@ def test_a_member_that_has_long_had_no_leader_is_read_only_with_the_key(make_set
             return "members' key" in str(error)
 
     wait_until(asks_for_the_key, "the users to go stale")
+    with pytest.raises(NotPrimaryError, match="members' key"):
+        cursor.next()
     reader = survivor.new_client(**key_holder)
     assert read(reader) == [{"_id": 1}]
     with refused(13):
