@@ -10,6 +10,8 @@ If it passes the merge, the tool exits with 0 although the users are missing, an
 **What was done.** The error says that no index was built, and how to go on. The manual restores the users in a second run, which
 `test_the_manuals_restore_keeps_indexes_and_invalid_documents` follows. `tests/known/test_copied_users_and_results.py` shows the bug.
 
-**The argument is incomplete.** An independent, model-run review noted that the test's user need not be refused: it has MongoDB's built-in role `hostManager`.
+**Fewer users are refused now.** An independent, model-run review noted that a user with a built-in role that Underway lacks, or with `customData`, need not be refused. From set version 8 both are kept
+beside the user's record, and grant nothing. `test_custom_data_and_built_in_roles_that_underway_lacks_are_kept` shows it. Keeping such a role among the others lost: a dump or a mirror into MongoDB would
+then give a user more rights than it has here. A member of 0.6.0 would drop the field at the next change of that user, hence the version.
 
-**Left to try.** Keep such a role as one that grants nothing, and store `customData`. Neither gives a right, and the restore then goes on.
+**Who is still refused.** A user with `authenticationRestrictions` would get wider rights, and one with only SCRAM-SHA-1 could not log in. A custom role's definition would be lost with exit code 0.

@@ -13,6 +13,31 @@ namespace {
 using bson::Field;
 
 constexpr size_t kIdBytes = 16;
+constexpr size_t kMaxExtrasBytes = 4 << 10;  // Every member holds all users in memory.
+
+// MongoDB's built-in roles that Underway lacks.
+constexpr std::string_view kInactiveRoles[] = {"dbAdmin", "userAdmin", "enableSharding"};
+constexpr std::string_view kInactiveRolesOfAdmin[] = {
+    "clusterAdmin",          "clusterManager",
+    "hostManager",           "restore",
+    "dbAdminAnyDatabase",    "userAdminAnyDatabase",
+    "directShardOperations", "searchCoordinator",
+    "__queryableBackup",     "__system"};
+
+bool IsInactive(bson::View role) {
+  const std::string_view name = ToString(Field(role, "role"));
+  return std::ranges::count(kInactiveRoles, name) != 0 ||
+         (ToString(Field(role, "db")) == kAdminDatabase &&
+          std::ranges::count(kInactiveRolesOfAdmin, name) != 0);
+}
+
+bson::View ArrayOf(bson::View dumped, std::string_view name) {
+  return bson::Optional(dumped, name, bson::ToArray).value_or(bson::View());
+}
+
+bson::View CustomDataOf(bson::View dumped) {
+  return bson::Optional(dumped, "customData", bson::ToDocument).value_or(bson::View());
+}
 
 std::string AsVersion4(std::string id) {
   id[6] = static_cast<char>((id[6] & 0x0f) | 0x40);
@@ -25,7 +50,7 @@ std::string AsVersion4(std::string id) {
 std::string RandomUserId() { return AsVersion4(RandomBytes(kIdBytes)); }
 
 bool MayBeOfMongoDb(bson::View dumped) {
-  if (IsTruthy(dumped[kOwnRolesField])) return false;
+  if (!dumped[kOwnRolesField].missing()) return !IsTruthy(dumped[kOwnRolesField]);
   const std::string id(bson::Optional(dumped, "userId", bson::ToBinary).value_or(""));
   return id.size() != kIdBytes || id == AsVersion4(id);
 }
@@ -55,16 +80,20 @@ bson::Document Dump(const User& user) {
     out.PushOpen().Add("role", role.name).Add("db", role.database).Close();
   }
   out.Close();
-  if (!std::ranges::all_of(user.roles, IsInMongoDb)) out.Add(kOwnRolesField, true);
+  // The id of an earlier release would pass for a proof of that, even after a move to MongoDB.
+  const bool has_own_roles = !std::ranges::all_of(user.roles, IsInMongoDb);
+  if (has_own_roles || (user.uuid.size() == kIdBytes && user.uuid != AsVersion4(user.uuid))) {
+    out.Add(kOwnRolesField, has_own_roles);
+  }
+  // Inactive roles stay apart from the others, or a copy in MongoDB would have more rights.
+  for (const bson::Element& field : user.extras.view()) out.Add(field);
   return out.Finish();
 }
 
 User FromDump(bson::View dumped) {
-  if (!bson::Optional(dumped, "customData", bson::ToDocument).value_or(bson::View()).empty() ||
-      !bson::Optional(dumped, "authenticationRestrictions", bson::ToArray)
-           .value_or(bson::View())
-           .empty()) {
-    Fail(Code::kNotImplemented, "customData and authenticationRestrictions are not supported");
+  if (!CustomDataOf(dumped).empty()) Fail(Code::kNotImplemented, "it has customData");
+  if (!ArrayOf(dumped, "authenticationRestrictions").empty()) {
+    Fail(Code::kNotImplemented, "authenticationRestrictions are not supported");
   }
   const auto secrets =
       bson::Optional(ToDocument(Field(dumped, "credentials")), kMechanism, bson::ToDocument);
@@ -80,6 +109,28 @@ User FromDump(bson::View dumped) {
   }
   // Only MongoDB makes such credentials.
   if (!ToDocument(Field(dumped, "credentials"))["SCRAM-SHA-1"].missing()) RefuseCustomRoles(user);
+  return user;
+}
+
+User FromDumpWithExtras(bson::View dumped) {
+  bson::Builder rest, inactive, extras;
+  for (const bson::Element& field : dumped) {
+    if (field.name != "roles" && field.name != "customData") rest.Add(field);
+  }
+  rest.OpenArray("roles");
+  for (const bson::Element& role : ToArray(Field(dumped, "roles"))) {
+    (IsInactive(ToDocument(role)) ? inactive : rest).Push(role.value);
+  }
+  for (const bson::Element& role : ArrayOf(dumped, kInactiveRolesField)) inactive.Push(role.value);
+  User user = FromDump(rest.Close().Finish());
+  const bson::Document roles = inactive.Finish();
+  if (!roles.view().empty()) extras.Add(kInactiveRolesField, roles.view().AsArray());
+  if (!CustomDataOf(dumped).empty()) extras.Add("customData", CustomDataOf(dumped));
+  user.extras = extras.Finish();
+  if (user.extras.bytes().size() > kMaxExtrasBytes) {
+    Fail(Code::kBadValue, "its customData and inactive roles take over {} KiB",
+         kMaxExtrasBytes >> 10);
+  }
   return user;
 }
 

@@ -12,8 +12,10 @@ inline constexpr size_t kMaxUsers = 1'000;  // That a set takes.
 bool IsInMongoDb(const Role& role);
 void RefuseCustomRoles(const User& of_mongodb);
 
-// In a dumped user, it says that the roles which MongoDB lacks are Underway's, and not custom ones.
+// In a dumped user, it says whether roles which MongoDB lacks are Underway's, and not custom ones.
 inline constexpr std::string_view kOwnRolesField = "underwayRoles";
+
+inline constexpr std::string_view kInactiveRolesField = "inactiveRoles";
 
 // As MongoDB makes them: a UUID of version 4.
 std::string RandomUserId();
@@ -22,7 +24,10 @@ std::string RandomUserId();
 bool MayBeOfMongoDb(bson::View dumped);
 
 bson::Document Dump(const User& user);
-// All but its uuid. Throws if it has anything that a User cannot hold, such as an unknown role.
+// All but its uuid and extras. Throws if it has `customData`, a role that Underway lacks, or
+// anything that a User cannot hold.
 User FromDump(bson::View dumped);
+// Likewise, but what fits in its extras goes there.
+User FromDumpWithExtras(bson::View dumped);
 
 }  // namespace underway::auth

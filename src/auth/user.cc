@@ -79,6 +79,8 @@ User User::Decode(bson::View record) {
     const bson::View role = ToDocument(element);
     user.roles.emplace_back(ToString(Field(role, "role")), ToString(Field(role, "db")));
   }
+  user.extras =
+      bson::Document(bson::Optional(record, "extras", bson::ToDocument).value_or(bson::View()));
   return user;
 }
 
@@ -93,7 +95,9 @@ bson::Document User::Encode() const {
   for (const Role& role : roles) {
     record.PushOpen().Add("role", role.name).Add("db", role.database).Close();
   }
-  return record.Close().Finish();
+  record.Close();
+  if (!extras.view().empty()) record.Add("extras", extras.view());
+  return record.Finish();
 }
 
 Level User::LevelOn(std::string_view target) const {

@@ -59,6 +59,9 @@ struct User {
   std::string uuid;
   Credential credential;
   std::vector<Role> roles;
+  // What a dump brought that gives no right here: `customData`, and as `inactiveRoles` the built-in
+  // roles of MongoDB that Underway lacks. It needs set version 8.
+  bson::Document extras;
 };
 
 // `user` is null if there is no such user, whose name is then left out: it may be a password.

@@ -5,6 +5,7 @@
 
 #include "auth/dumped_user.h"
 #include "base/coding.h"
+#include "base/logging.h"
 #include "bson/json.h"
 #include "command/audit.h"
 #include "command/key_proof.h"
@@ -92,6 +93,12 @@ bson::Document RecordOf(const Call& call, const User& user) {
   for (const Role& role : user.roles) {
     if (call.member().replica().AllMembersRead(role.set_version)) continue;
     Fail(Code::kRoleNotFound, "the role {} needs every member to be upgraded first", role.name);
+  }
+  if (!user.extras.view().empty() && !call.member().replica().AllMembersRead(kSetVersion8)) {
+    Fail(Code::kNotImplemented,
+         "the user {} has customData or a role that Underway lacks, which needs every member to be "
+         "upgraded first",
+         user.name);
   }
   AuditRoles(call, user);
   return user.Encode();
@@ -213,21 +220,23 @@ void RevokeRoles(Call& call) {
 
 void DropUser(Call& call) { Replace(call, NamedUser(call), std::nullopt); }
 
-// A dump of one database lists only that database's custom roles, and does not say who made it.
-void RefuseUnlistedRoles(bson::View dumped, const User& user, std::string_view database) {
-  if (database.empty() || !auth::MayBeOfMongoDb(dumped)) return;
+// The database whose custom roles a restore has staged, or empty for all, or nothing for none.
+using RolesListed = std::optional<std::string_view>;
+
+// A dump does not say who made it.
+void RefuseUnlistedRoles(bson::View dumped, const User& user, RolesListed listed) {
+  if (listed == "" || !auth::MayBeOfMongoDb(dumped)) return;
   for (const Role& role : user.roles) {
-    if (role.database == database || auth::IsInMongoDb(role)) continue;
+    if (role.database == listed || auth::IsInMongoDb(role)) continue;
     Fail(Code::kRoleNotFound,
          "{}@{} may be a custom role of MongoDB, and Underway's role of that name is another",
          role.name, role.database);
   }
 }
 
-// `database` is empty for a dump of all.
-User CheckedFromDump(bson::View dumped, std::string_view database) try {
-  User user = auth::FromDump(dumped);
-  RefuseUnlistedRoles(dumped, user, database);
+User CheckedFromDump(bson::View dumped, RolesListed listed) try {
+  User user = auth::FromDumpWithExtras(dumped);
+  RefuseUnlistedRoles(dumped, user, listed);
   CheckDatabaseName(user.database);
   CheckUserName(user.name);
   for (Role& role : std::exchange(user.roles, {})) {
@@ -259,18 +268,24 @@ struct DumpedUsers {
 };
 
 DumpedUsers ReadDumped(const store::CollectionView* users, const store::CollectionView* roles,
-                       bson::View given, std::string_view database) try {
+                       bson::View given, std::string_view database, bool has_roles) try {
   ForEachDumped(roles, database, [](bson::View role) {
     Unsupported(fmt::format("restoring the custom role {}", bson::ToJson(role["_id"])));
   });
   DumpedUsers dumped;
-  const auto add = [&](bson::View document) {
-    const User user = CheckedFromDump(document, database);
+  const auto add = [&](bson::View document, RolesListed listed) {
+    const User user = CheckedFromDump(document, listed);
+    if (!user.extras[auth::kInactiveRolesField].missing()) {
+      LogWarning("the dumped user {} has roles that grant nothing here: usersInfo lists them",
+                 User::Id(user.database, user.name));
+    }
     dumped.by_id[User::Id(user.database, user.name)] = user;
     CheckUserCount(dumped.by_id.size());
   };
-  ForEachDumped(users, database, add);
-  for (const bson::Element& user : given) add(ToDocument(user));
+  const RolesListed listed = has_roles ? RolesListed(database) : std::nullopt;
+  ForEachDumped(users, database, [&](bson::View user) { add(user, listed); });
+  for (const bson::Element& user : given)
+    add(ToDocument(user), database);  // A mirror has judged them.
   return dumped;
 } catch (const Error& error) {
   return {.error = error};
@@ -375,12 +390,15 @@ void RestoreUsers(Call& call) {
     }
     return call.snapshot()->Find(ns);
   };
-  const auto read = [snapshot = call.snapshot(), users = named("tempUsersCollection"),
-                     roles = named("tempRolesCollection"),
-                     given = bson::Document(call.arguments().Array("users")),
-                     database = std::string(ToString(call.arguments()["db"]))] {
-    return ReadDumped(users, roles, given, database);
-  };
+  const auto read =
+      [snapshot = call.snapshot(), users = named("tempUsersCollection"),
+       roles = named("tempRolesCollection"),
+       has_roles =
+           !call.arguments().Optional("tempRolesCollection", bson::ToString).value_or("").empty(),
+       given = bson::Document(call.arguments().Array("users")),
+       database = std::string(ToString(call.arguments()["db"]))] {
+        return ReadDumped(users, roles, given, database, has_roles);
+      };
   call.service().parse_pool().Post(
       [read, next = call.Await<DumpedUsers>(MergeUsers)] { next(read()); });
 }
@@ -416,6 +434,7 @@ void UsersInfo(Call& call) {
     if (!Selects(call.request().body.front(), call.request().database, user)) continue;
     reply.PushOpen().Add("_id", id).Add("userId", bson::Binary{user.uuid, kUuidSubtype});
     AddRoles(reply.Add("user", user.name).Add("db", user.database), "roles", user.roles);
+    for (const bson::Element& field : user.extras.view()) reply.Add(field);
     if (call.arguments().Flag("showPrivileges")) {
       AddRoles(reply, "inheritedRoles", user.roles);
       AddPrivileges(reply, "inheritedPrivileges", user.roles);

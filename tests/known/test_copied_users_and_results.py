@@ -12,8 +12,8 @@ def restore_users(source, target):
 
 
 @known_bug("KB763", "mongorestore builds no index once the merge of its users has failed")
-def test_a_user_with_an_unknown_role_does_not_end_a_restore(make_set):
+def test_a_user_that_must_be_refused_does_not_end_a_restore(make_set):
     source, target = make_set(1, kind=MongoSet), make_set(1)
-    roles = [{"role": "hostManager", "db": "admin"}]
-    source.client.shop.command("createUser", "app", pwd="x", roles=roles)
+    only_local = {"authenticationRestrictions": [{"clientSource": ["127.0.0.1"]}]}
+    source.client.shop.command("createUser", "app", pwd="x", roles=["read"], **only_local)
     assert restore_users(source, target)["ok"]

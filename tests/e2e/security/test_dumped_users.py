@@ -3,11 +3,13 @@
 import base64
 import hashlib
 import hmac
+import uuid
 
 import pytest
 from bson import Binary
 from hammer import Hammer
-from harness import wait_until
+from harness import BINARY, wait_until
+from job_tools import make_leader
 from locked_set import make_locked_set
 from mongodb import MongoSet
 from refusals import refused
@@ -71,7 +73,8 @@ def test_restored_users_log_in_and_are_dumped_as_they_came(shared_set, db):
 @pytest.mark.parametrize(
     ("change", "naming"),
     [
-        ({"roles": [{"role": "hostManager", "db": "admin"}]}, "hostManager"),
+        ({"roles": [{"role": "auditor", "db": "admin"}]}, "auditor"),
+        ({"customData": {"photo": "x" * 5000}}, "4 KiB"),
         ({"authenticationRestrictions": [{"clientSource": ["127.0.0.2"]}]}, "Restrictions"),
         ({"credentials": {"SCRAM-SHA-1": {}}}, "SCRAM-SHA-256"),
         ({"user": ""}, "name"),
@@ -221,6 +224,62 @@ def test_a_dumped_custom_role_named_admin_is_refused_without_sha_1(make_set, db)
     with refused(31, "custom role"):
         restore(db.client, source.admin.system.users.find(), db=db.name)
     assert users_of(db) == []
+
+
+@pytest.mark.parametrize("whole", [False, True])
+def test_it_is_also_refused_if_the_dumps_roles_are_left_out(db, whole):
+    """KB1641"""
+    user = dumped(db.name, "a", "one", "admin") | {"userId": Binary.from_uuid(uuid.uuid4())}
+    with refused(31, "custom role"):
+        restore(db.client, [user], db="" if whole else db.name, tempRolesCollection="")
+    assert users_of(db) == []
+
+
+def test_a_user_of_0_6_0_that_a_dump_moved_to_mongodb_is_judged_as_mongodbs(
+    make_set, db, release_0_6_0
+):
+    """KB1354"""
+    first = make_set(1, start=False)
+    [member] = first.members
+    member.binary = release_0_6_0
+    for name in "abcdefgh":  # One in 64 has an id like MongoDB's.
+        first.start().client[db.name].command("createUser", name, pwd="x", roles=[])
+    member.stop()
+    member.binary = BINARY
+    mongodb = make_set(1, kind=MongoSet).client
+    restore(mongodb, first.start().client.admin.system.users.find(), db=db.name)
+    mongodb.admin.command("createRole", "admin", privileges=[], roles=[])
+    for name in "abcdefgh":
+        mongodb[db.name].command("grantRolesToUser", name, roles=[{"role": "admin", "db": "admin"}])
+        with refused(31, "custom role"):
+            restore(db.client, mongodb.admin.system.users.find({"user": name}), db=db.name)
+
+
+def test_custom_data_and_built_in_roles_that_underway_lacks_are_kept(shared_set, db):
+    """KB763"""
+    plain = dumped(db.name, "a", "one")
+    lacked = [{"role": "hostManager", "db": "admin"}, {"role": "userAdmin", "db": db.name}]
+    extras = {"inactiveRoles": lacked, "customData": {"team": "billing"}}
+    user = plain | {"roles": plain["roles"] + lacked, "customData": extras["customData"]}
+    for dump in (user, plain | extras):
+        restore(db.client, [dump], db=db.name, drop=True)
+        assert users_of(db) == [plain | extras]
+    mine = shared_set.new_client(username="a", password="one", authSource=db.name)[db.name]
+    assert mine.c.find_one() is None
+    with refused(13):
+        mine.command("createUser", "b", pwd="two", roles=[])
+    db.command("updateUser", "a", pwd="two")
+    [info] = db.command("usersInfo")["users"]
+    assert extras.items() <= info.items() and info["roles"] == plain["roles"]
+    db.command("dropUser", "a")
+
+
+def test_they_are_refused_beside_a_member_of_0_6_0(make_set, release_0_6_0):
+    members = make_set(2, start=False)
+    members.members[1].binary = release_0_6_0
+    make_leader(members.start(), members.members[0])
+    with refused(naming="upgraded first"):
+        restore(members.client, [dumped("shop", "a", "one", "dbAdmin")], db="")
 
 
 def test_own_roles_come_back_from_a_dump_of_one_database(db):
