@@ -18,7 +18,9 @@ others' reach. They have the same disks, flags and messages in both. If they ele
 
 The wait does not arise if the voters' `--members` name only voters, which the manual now says where it adds a remote site. `tests/known/test_reboot_without_remote_site.py` keeps the case.
 
-**The argument is a trade-off, and no proof.** An independent, model-run review pointed out that the split needs growth to seven voters under unchanged flags.
+**A pledge was proposed, and not built.** An independent, model-run review noted that the split needs growth to seven voters under unchanged flags. It proposed to log a pledge not to reach seven until the flags
+name a newer member, and to let only disks with that pledge skip the wait.
 
-**Left to try.** From set version 8, log a pledge not to reach seven until the flags name a newer member, and let only disks with that pledge skip the wait. The old disks of sets that 0.6.0 grew
-have no pledge, which answers the table's objection about them. The price is one rolling restart in a growth from three voters to seven.
+That is unsafe wherever the flags lie on the disk that goes back, as the manual's `underway.conf` does in a machine's snapshot. The set keeps its pledge: A, B and C restart with flags that name F, and it grows to seven.
+Then those three return to snapshots from before, with the old flags and the pledge. They have the same disks, flags and messages as after the power cut, so they elect a leader and split the set. Today they wait, since even
+their old flags name D and E. Nothing that is done after a snapshot can change it, so only a pledge never to reach seven would hold, and the manual allows seven. This is by reading: it is the simulator's test above, with one more field on the old disks.

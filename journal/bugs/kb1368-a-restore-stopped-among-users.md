@@ -15,3 +15,6 @@ whole or not at all. A set with an older member keeps the ordered entries, which
 `test_no_snapshot_has_a_part_of_a_restores_users` there, and `UsersChangeTogetherOrNotAtAll`, show the single step.
 
 **Expected failure.** `test_a_failover_leaves_all_of_a_restores_users_or_none` in `tests/known/test_beside_0_6_0.py` shows what is left.
+
+**Why that has no fix.** A member of 0.6.0 reads no entry that changes two users, and as leader it logs them one by one whatever newer members do. A newer leader could refuse such restores, but that would take them from every
+mixed set, and still leave the older leader's.

@@ -20,3 +20,6 @@ Always asking for the key would be exact, but would remove a documented way to c
 Counting every named Unix socket and every UDP socket failed: ordinary programs bind those as locks.
 
 **Test.** `test_metrics_take_no_password_in_the_clear_beyond_loopback`, `test_first_user.py` and `PeerAccount`.
+
+**Why the rest has no fix.** A relay that is fed through a pipe has the account, the descriptors and the bytes of `echo ... | mongosh`, which the manual allows. Who fed the pipe may have exited, or be any number of pipes and
+files away. So the member admits both or neither. `tests/known/test_access.py` keeps the case.
