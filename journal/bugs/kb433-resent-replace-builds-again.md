@@ -1,4 +1,4 @@
-# KB433: a replace that is sent again builds the index again (narrowed)
+# KB433: a replace that is sent again builds the index again
 
 **Found by** an independent, model-run check of builds and migrations.
 
@@ -11,11 +11,16 @@ started a second build on every member. No answer was wrong.
 `test_the_command_line_replaces_and_rebuilds_on_a_set_and_a_fleet` failed. That is worse, so it was undone.
 
 **Fix.** The request joins the committed replacement whenever an equal one cannot have succeeded: one failed on this leader while it waited
-for that build, or the request's `commitQuorum` is not yet met. What remains is a new leader that is first asked after the commit. It cannot know
-whether its predecessor answered, and rebuilds. Logging each answer would close that, for a new field in the catalog and another entry.
+for that build, or the request's `commitQuorum` is not yet met. That left a new leader that is first asked after the commit.
+
+**Second fix.** From set version 8, a replacement that waits sets `unanswered` in its job, and a reply of success waits until an entry has cleared that. A late leader that has handed over asks its
+successor for that entry. A request joins a job that is still unanswered, under any leader, for an hour after its end. Without that bound, a caller who gave up would cost a rebuild months later.
+The entry comes before the reply. In the other order, a crash between them would silently leave out a deliberate rebuild.
 
 A first version took every replacement that a new leader inherited for unanswered. It left out a later, deliberate rebuild (KB821).
 
 **Test.** `test_repeated_replacements.py`.
 
-`test_a_replace_that_timed_out_is_joined_under_the_next_leader` is the expected failure for what remains.
+**Cost.** One more entry for each replacement that waits.
+
+**What no server can tell.** If the reply of success is itself lost on its way, the members have seen the same bytes as when it arrived and a rebuild was then asked for. That request rebuilds.

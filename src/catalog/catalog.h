@@ -128,6 +128,8 @@ struct Job {
   std::optional<bson::Document> verdict;
   // While it is paused or limited, only other such jobs push its record out.
   bool keep_controls = false;
+  // A request to replace an index has waited for it, and none has been told of its success since.
+  bool unanswered = false;
 
   bool running() const { return state == JobState::kRunning; }
 };

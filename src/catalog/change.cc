@@ -283,11 +283,13 @@ class Editor {
              "job {} is building '{}' with another definition: wait for it or abort it", newest.job,
              spec.name);
       }
+      if (change.awaited) result.changed |= !std::exchange(GetJob(newest.job).unanswered, true);
       return Await(newest.job, spec);
     }
     if (IsIdIndex(spec)) Fail(Code::kIndexOptionsConflict, "that key is the _id index's");
     RefuseSecondName(collection, spec);
     Job& job = Start(JobKind::kIndex, collection, change.docs_per_second);
+    job.unanswered = change.awaited;
     AddIndex(collection, spec, job);
     Put(std::move(collection));
     Await(job.id, spec);
@@ -434,6 +436,7 @@ class Editor {
     if (job.state == JobState::kAborted)
       Fail(Code::kIllegalOperation, "job {} was aborted", job.id);
     job.paused = change.paused.value_or(job.paused);
+    if (change.answered) job.unanswered = false;
     job.docs_per_second = CheckRate(change.docs_per_second.value_or(job.docs_per_second));
     result.changed = true;
   }

@@ -90,6 +90,7 @@ struct ControlJob {
   JobId job = 0;
   std::optional<bool> paused;
   std::optional<int64_t> docs_per_second;
+  bool answered = false;  // Clears Job::unanswered.
 };
 struct SetDefaultFormat {
   Format format;
@@ -110,6 +111,7 @@ struct ReplaceIndex {
   std::string ns;
   IndexSpec spec;
   int64_t docs_per_second = 0;
+  bool awaited = false;  // Sets Job::unanswered. Needs set version 8.
 };
 // Every member has `successor` ready, so none needs the retired indexes of that name.
 struct ForgetRetired {

@@ -69,6 +69,7 @@ void Fields(Job& job, auto&& field) {
   field("error", job.error);
   field("verdict", job.verdict);
   field("keepControls", job.keep_controls);
+  field("unanswered", job.unanswered);
 }
 
 void Fields(Catalog& catalog, auto&& field) {
@@ -186,6 +187,7 @@ void Fields(ControlJob& change, auto&& field) {
   field("job", change.job);
   field("paused", change.paused);
   field("docsPerSecond", change.docs_per_second);
+  field("answered", change.answered);
 }
 
 void Fields(SetDefaultFormat& change, auto&& field) { field("format", change.format); }
@@ -203,6 +205,7 @@ void Fields(ReplaceIndex& change, auto&& field) {
   field("ns", change.ns);
   field("spec", change.spec);
   field("docsPerSecond", change.docs_per_second);
+  field("awaited", change.awaited);
 }
 
 void Fields(ForgetRetired& change, auto&& field) {

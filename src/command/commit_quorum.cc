@@ -7,19 +7,49 @@
 #include "command/writes.h"
 #include "job/engine.h"
 #include "member/member.h"
+#include "store/store.h"
 
 namespace underway::command {
 namespace {
 
 constexpr Code kUnsatisfiableCommitQuorum{278};
 constexpr auto kPollInterval = std::chrono::milliseconds(10);
+constexpr auto kAnswerInterval = std::chrono::milliseconds(50);
+constexpr auto kAnswerPatience = std::chrono::seconds(30);
 
 int64_t Voters(Call& call) {
   return std::ranges::count_if(call.member().replica().status().members,
                                &replica::MemberStatus::voter);
 }
 
+void AwaitAnswers(Call& call, const std::vector<catalog::JobId>& jobs, const Call::Step& next,
+                  Deadline give_up) {
+  const std::shared_ptr<const store::Snapshot> snapshot = call.member().store().Current();
+  job::Engine& engine = call.member().jobs();
+  bool logged = true;
+  for (const catalog::JobId id : jobs) {
+    const catalog::Job* job = snapshot->catalog().FindJob(id);
+    if (job == nullptr || !job->unanswered || job->state == catalog::JobState::kAborted) continue;
+    engine.LogAnswer(id);
+    logged = false;
+  }
+  if (logged) {
+    for (const catalog::JobId id : jobs) engine.open_builds().NoteAnswered(id);
+    return next(call);
+  }
+  if (Clock::now() > give_up) {
+    Fail(Code::kInterruptedDueToReplStateChange,
+         "no leader has recorded this answer; the replacement stands, and asking again joins it");
+  }
+  call.WakeAt(Clock::now() + kAnswerInterval,
+              [=](Call& call) { AwaitAnswers(call, jobs, next, give_up); });
+}
+
 }  // namespace
+
+void AnswerBuilds(Call& call, const std::vector<catalog::JobId>& jobs, const Call::Step& next) {
+  AwaitAnswers(call, jobs, next, Clock::now() + kAnswerPatience);
+}
 
 int64_t ParseCommitQuorum(Call& call) {
   const Arguments& arguments = call.arguments();
@@ -41,16 +71,15 @@ int64_t ParseCommitQuorum(Call& call) {
 }
 
 void AwaitCommitQuorum(Call& call, std::vector<catalog::JobId> jobs, int64_t asked) {
-  std::erase_if(jobs, [&](catalog::JobId job) {
+  const auto is_met = [&](catalog::JobId job) {
     const int64_t wanted = call.service().commit_quorums().Get(job, asked, call.started());
     // Removing a member that is gone for good ends the wait for it.
-    job::Engine& engine = call.member().jobs();
-    if (wanted != 0 && engine.CountReady(job, call.started()) < std::min(wanted, Voters(call)))
-      return false;
-    engine.open_builds().NoteAnswered(job);
-    return true;
-  });
-  if (jobs.empty()) return AwaitWriteConcern(call);
+    return wanted == 0 ||
+           call.member().jobs().CountReady(job, call.started()) >= std::min(wanted, Voters(call));
+  };
+  if (std::ranges::all_of(jobs, is_met)) {
+    return AnswerBuilds(call, jobs, [](Call& call) { AwaitWriteConcern(call); });
+  }
   if (call.member().replica().WritableTerm() == 0) {
     Fail(
         Code::kInterruptedDueToReplStateChange,

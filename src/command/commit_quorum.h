@@ -18,6 +18,10 @@ int64_t ParseCommitQuorum(Call& call);
 // job. Then it awaits the write concern.
 void AwaitCommitQuorum(Call& call, std::vector<catalog::JobId> jobs, int64_t asked);
 
+// Goes on to `next` once the log says that these builds have been answered. Any later request to
+// replace their indexes is then a rebuild, under every leader.
+void AnswerBuilds(Call& call, const std::vector<catalog::JobId>& jobs, const Call::Step& next);
+
 // What setIndexCommitQuorum last said of the newest jobs. Thread-safe.
 class CommitQuorums {
  public:

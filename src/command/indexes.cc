@@ -22,6 +22,8 @@ namespace {
 // Longer than a late leader takes to hand over, so that the driver's retry finds the next one.
 constexpr std::chrono::seconds kListingPatience{12};
 constexpr std::chrono::milliseconds kListingPoll{100};
+// So long after its end, a replacement whose caller gave up no longer stands in for a rebuild.
+constexpr int64_t kRepeatMillis = 3'600'000;
 
 // An index and its successor count as one, and that of _id does not count.
 std::vector<std::string> IndexNames(const catalog::Collection& collection) {
@@ -166,10 +168,7 @@ void AfterStartMarker(Call& call, const catalog::Applied& applied, int64_t index
   if (unfinished.empty() && call.arguments().Flag("replace")) unfinished = all;  // It has joined.
   unfinished.empty() ? reply.Add("note", "all indexes already exist")
                      : reply.Add("jobId", unfinished.back());
-  if (!call.arguments().Flag("wait", true)) {
-    for (const catalog::JobId job : all) call.member().jobs().open_builds().NoteAnswered(job);
-    return;
-  }
+  if (!call.arguments().Flag("wait", true)) return AnswerBuilds(call, all, [](Call&) {});
   if (replaces) {
     for (const catalog::JobId job : all) call.member().jobs().open_builds().NoteAwaited(job);
   }
@@ -193,7 +192,9 @@ bool RepeatsReplacement(Call& call, const catalog::Collection* collection,
   }
   const auto named = [&](const catalog::Index& retired) { return retired.spec.name == spec.name; };
   job::Engine& jobs = call.member().jobs();
+  const catalog::Job* job = call.snapshot()->catalog().FindJob(index->job);
   return jobs.open_builds().IsUnansweredReplacement(index->job) ||
+         (job != nullptr && job->unanswered && WallMillis() - job->finished_ms < kRepeatMillis) ||
          (std::ranges::any_of(collection->retired, named) &&
           jobs.CountReady(index->job, {}) < quorum);
 }
@@ -223,7 +224,9 @@ void CreateIndexes(Call& call) {
   if (call.arguments().Flag("replace")) {
     if (specs.size() != 1) Fail(Code::kBadValue, "replace takes one index");
     replaces = !RepeatsReplacement(call, existing, specs.front(), quorum);
-    if (replaces) change = catalog::ReplaceIndex{ns, specs.front(), rate};
+    const bool awaited =
+        call.arguments().Flag("wait", true) && call.member().replica().AllMembersRead(kSetVersion8);
+    if (replaces) change = catalog::ReplaceIndex{ns, specs.front(), rate, awaited};
     if (call.arguments().Flag("asIs")) precondition = HasDefinition(ns, specs.front());
   } else if (call.arguments().Flag("asIs")) {
     Fail(Code::kInvalidOptions, "asIs goes only with replace");

@@ -1,6 +1,8 @@
 #include "job/engine.h"
 #include "effect/entry.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
@@ -25,6 +27,7 @@ namespace {
 constexpr std::chrono::milliseconds kReportInterval{1000};
 constexpr std::chrono::milliseconds kAfterRefusal{50};
 constexpr std::chrono::seconds kVerdictLogInterval{2};
+constexpr std::string_view kAnswerNote = "answered ";  // Then a job's id. See Engine::LogAnswer.
 
 int64_t NowMillis() {
   return std::chrono::duration_cast<std::chrono::milliseconds>(Clock::now().time_since_epoch())
@@ -52,7 +55,8 @@ struct Inbox {
       reports;  // The latest from each member, until it is taken.
   std::map<MemberId, coordinator::Report> latest;
   std::map<MemberId, Clock::time_point> latest_at;
-  std::set<MemberId> recovering;  // Seen so since their latest, which may be of another disk.
+  std::set<MemberId> recovering;      // Seen so since their latest, which may be of another disk.
+  std::set<catalog::JobId> answered;  // Until the next turn.
   int changes_in_flight = 0;
   Deadline quiet_until;  // After a refused change, so that the same is not asked in a tight loop.
 };
@@ -199,6 +203,9 @@ class Engine::Parts {
 
   Runner& runner() { return runner_; }
   OpenBuilds& open_builds() { return open_builds_; }
+  void LogAnswer(catalog::JobId build) {
+    inbox_->Post([&] { inbox_->answered.insert(build); });
+  }
 
  private:
   struct Wait {
@@ -267,6 +274,10 @@ class Engine::Parts {
 
   void Receive(const MemberId& from, std::string_view note) {
     if (note == effect::kPinRequest) return;
+    if (catalog::JobId build = 0; note.starts_with(kAnswerNote) &&
+                                  absl::SimpleAtoi(note.substr(kAnswerNote.size()), &build)) {
+      return LogAnswer(build);
+    }
     try {
       coordinator::Report report = coordinator::DecodeReport(note);
       inbox_->Post([&] { inbox_->reports.insert_or_assign(from, std::move(report)); });
@@ -343,11 +354,23 @@ class Engine::Parts {
       const std::lock_guard lock(inbox_->mutex);
       inbox_->latest[self_] = std::move(own);
     }
+    PassOnAnswers(leading);
     if (!may_decide) return;
     coordinator::Decisions decisions = coordinator_.Decide(view, NowMillis());
     if (leading) replica_.ReportIndexes(term, std::move(decisions.ratings));
     Carry(std::move(decisions.changes));
     LogVerdictProgress(*snapshot, verdicts);
+  }
+
+  // A late leader may have handed over before it answers.
+  void PassOnAnswers(bool leading) {
+    std::unique_lock lock(inbox_->mutex);
+    const std::set<catalog::JobId> builds = std::exchange(inbox_->answered, {});
+    lock.unlock();
+    for (const catalog::JobId build : builds) {
+      leading ? Carry({catalog::ControlJob{.job = build, .answered = true}})
+              : replica_.SendToLeader(fmt::format("{}{}", kAnswerNote, build));
+    }
   }
 
   void LogVerdictProgress(const store::Snapshot& snapshot,
@@ -471,6 +494,7 @@ std::set<MemberId> Engine::Enforcers(const catalog::Catalog& catalog, catalog::J
   return parts_->Enforcers(catalog, build);
 }
 OpenBuilds& Engine::open_builds() { return parts_->open_builds(); }
+void Engine::LogAnswer(catalog::JobId build) { parts_->LogAnswer(build); }
 int64_t Engine::CountReady(catalog::JobId build, Clock::time_point since) const {
   return parts_->CountReady(build, since);
 }

@@ -67,6 +67,8 @@ class Engine {
   int64_t CountReady(catalog::JobId build, Clock::time_point since) const;
 
   OpenBuilds& open_builds();
+  // Asks the leader, once, to clear the build's catalog::Job::unanswered.
+  void LogAnswer(catalog::JobId build);
 
   // The dry run of a unique index, over one snapshot, in bounded memory. Blocks. Returns
   // {duplicateKeys: N, duplicates: [{key: {...}, ids: [...]}]}, listing the first hundred keys.

@@ -1,8 +1,11 @@
 """A replacement that is asked for again is joined until it has succeeded, and then rebuilt."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from harness import wait_until
 from job_tools import Job, make_leader
 from pymongo import IndexModel
+from replica_tools import FaultyDisk
 
 REQUEST = {"createIndexes": "c", "indexes": [{"key": {"b": 1}, "name": "main"}], "replace": True}
 
@@ -52,3 +55,34 @@ def test_a_rebuild_follows_one_that_an_earlier_leader_answered(make_set):
     make_leader(members, successor)
     job.await_end()
     assert successor.client.shop.command(dict(REQUEST))["jobId"] != job.id
+
+
+def test_a_replace_that_timed_out_is_joined_once_under_the_next_leaders(make_set):
+    members = make_set(3)
+    shop = indexed_shop(members)
+    assert shop.command(dict(REQUEST), docsPerSecond=1, maxTimeMS=1000, check=False)["code"] == 50
+    [job] = wait_until(lambda: replacements(members), "the build")
+    Job(members, job["id"]).await_end()
+    members.leader().kill()
+    assert members.leader().client.shop.command(dict(REQUEST))["jobId"] == job["id"]
+    members.start().wait_until_caught_up()
+    successor = members.followers()[0]
+    make_leader(members, successor)
+    assert successor.client.shop.command(dict(REQUEST))["jobId"] != job["id"]
+
+
+def test_a_rebuild_follows_one_that_a_late_leader_answered_after_it_had_handed_over(make_set):
+    members = make_set(3, start=False)
+    disks = {member: FaultyDisk(member) for member in members.members}
+    indexed_shop(members.start())
+    late, successor = members.leader(), members.followers()[0]
+    disks[late].fail("hang", "store/generation-1/files")
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            first = pool.submit(late.client.shop.command, dict(REQUEST), docsPerSecond=3000)
+            wait_until(lambda: any(job["committed"] for job in replacements(members)), "the commit")
+            make_leader(members, successor)
+            answered = first.result()["jobId"]
+        finally:
+            disks[late].heal()
+    assert successor.client.shop.command(dict(REQUEST))["jobId"] != answered
