@@ -82,6 +82,7 @@ store::Totals NetChanges::AddWrite(const store::CollectionView& collection, effe
   store::DocumentChange& change = documents_[slot->second];
   if (!fresh && change.document && change.patches.empty())
     change.superseded.push_back(*change.document);
+  if (!change.patches.empty() && write.old_fields) change.superseded.push_back(*write.old_fields);
   if (!write.patch.empty()) {
     const bool deferred = collection.layout().Defers(id_key);
     const bool absent = collection.layout().partial && (fresh ? !change.existed : !change.document);

@@ -3,7 +3,6 @@
 #include <rocksdb/write_batch.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "store/database.h"
 #include "store/deferred.h"
@@ -11,6 +10,7 @@
 #include "store/layer.h"
 #include "store/records.h"
 #include "store/rocks.h"
+#include "store/schema.h"
 
 namespace underway::store {
 namespace {
@@ -35,19 +35,6 @@ bool IsReady(const CollectionView& collection, const BoundTarget& bound) {
   return std::ranges::any_of(collection.ReadyIndexes(), [&](const auto& ready) {
     return ready.prefix == bound.target.prefix;
   });
-}
-
-// False if the keys of `version` meet no array that those of `next` do not, as for most writes.
-bool MayAddArrayMarks(const TargetFunction& function, bson::View version, bson::View next) {
-  const index::KeyGenerator* generator = function.generator();
-  if (generator == nullptr) return true;
-  if (generator->text() != nullptr) return false;
-  const auto may_add = [&](const index::KeyField& field) {
-    const bson::Value value = version[field.head];
-    return (value.is(bson::Type::kArray) || value.is(bson::Type::kDocument)) &&
-           (generator->partial() != nullptr || !value.Identical(next[field.head]));
-  };
-  return std::ranges::any_of(generator->fields(), may_add) && !function.IsTooCostly(version);
 }
 
 // With some to spare, or the next small record would have the large value copied again.
@@ -103,6 +90,7 @@ void Batch::Change(const DocumentChange& change) {
   if (Defer(change)) return;
   MarkSuperseded(change);
   ChangeStored(change);
+  MarkUnfed(change, /*deferred=*/false);
 }
 
 // A layer can be withdrawn, so it holds a change whole or not at all.
@@ -116,12 +104,15 @@ void Batch::ChangeStored(const DocumentChange& change) {
 bool Batch::TryChange(const DocumentChange& change) {
   if (Defer(change)) return true;
   DiffAll(change, /*may_leave_over=*/true);
+  MarkUnfed(change, /*deferred=*/false);
   return std::exchange(left_over_, {}).empty();
 }
 
 bool Batch::Defer(const DocumentChange& change) {
   const Layout& layout = change.collection->layout();
   if (!layout.Defers(change.id_key)) return false;
+  MarkUnfed(change, /*deferred=*/true);
+  change.collection->schema_->writes_for_jobs->fetch_add(1, std::memory_order_relaxed);
   change.collection->targets().front().buffered->fetch_add(1, std::memory_order_relaxed);
   const Prefix buffer = layout.deferral->buffer;
   const auto set = [&](char kind, std::string_view rest) {
@@ -170,6 +161,8 @@ void Batch::DiffAll(const DocumentChange& change, bool may_leave_over) {
       });
   const IndexOfCollection next_copy(collection.definition().id, kNextCopy);
   const bool moved = old_.document && new_.document && old_.key.bytes() != new_.key.bytes();
+  const CollectionSchema& schema = *collection.schema_;
+  bool may_add_work = !scratch_ && new_.document && schema.HasJob();
   for (const BoundTarget& bound : targets) {
     if (bound.target.kind == TargetKind::kDocuments) {
       removed_bytes_ = old_.entry_bytes = new_.entry_bytes = 0;
@@ -191,6 +184,12 @@ void Batch::DiffAll(const DocumentChange& change, bool may_leave_over) {
       routed_bytes_ = 0;
       if (!Diff(collection, bound, moved)) tally_->Omit(bound.live ? index : next_copy);
       if (counts && bound.live && routed_bytes_ != 0) tally_->Add(index, routed_bytes_);
+      if (may_add_work && routed_bytes_ != 0 &&
+          (!bound.live ||
+           (bound.target.kind == TargetKind::kIndex && !IsReady(collection, bound)))) {
+        schema.writes_for_jobs->fetch_add(1, std::memory_order_relaxed);
+        may_add_work = false;
+      }
     }
   }
 }
@@ -285,33 +284,6 @@ bool Batch::Diff(const CollectionView& collection, const BoundTarget& bound, boo
 
   Mark(bound, new_.entries.multikey());
   return true;
-}
-
-void Batch::MarkSuperseded(const DocumentChange& change) {
-  const CollectionView& collection = *change.collection;
-  for (size_t i = 0; i < change.superseded.size(); ++i) {
-    const bson::View version = change.superseded[i];
-    const bson::View next = i + 1 < change.superseded.size()
-                                ? change.superseded[i + 1]
-                                : change.document.value_or(bson::View());
-    new_.key.Assign(collection.layout().live, version);
-    for (const BoundTarget& bound : collection.targets()) {
-      if (!bound.live || !MayAddArrayMarks(*bound.function, version, next)) continue;
-      bound.function->Generate(version, new_.key, new_.entries);
-      Mark(bound, new_.entries.multikey());
-    }
-  }
-}
-
-void Batch::Mark(const BoundTarget& bound, uint32_t bits) {
-  const std::pair added(bound.target.prefix, bits & ~bound.multikey);
-  if (added.second == 0 || std::ranges::find(multikey_, added) != multikey_.end()) return;
-  multikey_.push_back(added);
-  Layer* const layer = std::exchange(layer_, nullptr);
-  for (bits = added.second; bits != 0; bits &= bits - 1) {
-    Route(bound, MultikeyKey(std::countr_zero(bits)), "");
-  }
-  layer_ = layer;
 }
 
 void Batch::Route(const BoundTarget& bound, std::string_view key,

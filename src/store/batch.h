@@ -92,6 +92,12 @@ class Batch {
   bool Diff(const CollectionView& collection, const BoundTarget& bound, bool moved);
   void MarkSuperseded(const DocumentChange& change);
   void Mark(const BoundTarget& bound, uint32_t bits);
+  void MarkUnfed(const DocumentChange& change, bool deferred);
+  // See CollectionSchema::kept_marks.
+  void KeepMarks(const CollectionSchema& schema, catalog::IndexId index, uint32_t bits);
+  void ForgetMarks(const CollectionSchema& schema, catalog::IndexId index);
+  void SetMarks(const CollectionSchema& schema, catalog::IndexId index, uint32_t bits,
+                std::optional<std::string_view> value);
   bool LeavesOver(const BoundTarget& bound);
   bool HasTooManyEntries(const BoundTarget& bound);
   // No document deletes.
@@ -105,6 +111,7 @@ class Batch {
   const Database& database_;
   std::unique_ptr<rocksdb::WriteBatch> writes_;
   std::vector<std::pair<Prefix, uint32_t>> multikey_;  // Bits that their targets did not have.
+  bool scratch_ = false;                               // It is a branch's, and is never written.
   Layer* layer_ = nullptr;
   EntryTally* tally_ = nullptr;
   uint64_t routed_bytes_ = 0;  // For the target at hand.
@@ -116,6 +123,7 @@ class Batch {
   Record stored_;
   Version old_;
   Version new_;
+  index::Keys marking_;
 };
 
 }  // namespace underway::store

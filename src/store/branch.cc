@@ -62,6 +62,7 @@ void Branch::Write(catalog::CollectionId id, std::span<const Change> changes) {
   Totals totals{collection.count(), collection.bytes()};
   Batch batch(*view_);
   batch.Divert(layer_.get());
+  batch.scratch_ = true;
   for (const Change& change : changes) {
     batch.Change(
         {&collection, change.id_key, change.before.has_value(), change.after, change.before});

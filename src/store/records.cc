@@ -119,6 +119,22 @@ History DecodeHistory(std::string_view position_bytes) {
   return {reader.Fixed<uint64_t>(), Term(reader.Fixed<uint64_t>()), reader.Fixed<uint64_t>()};
 }
 
+std::string MarksBase(catalog::CollectionId collection) {
+  return CollectionKey("marks/", collection);
+}
+
+std::string MarkKey(catalog::IndexId index, int bit) {
+  std::string key;
+  PutVarint(key, index);
+  return key + static_cast<char>(bit);
+}
+
+std::pair<catalog::IndexId, int> DecodeMark(std::string_view after_base) {
+  Reader reader(after_base);
+  const catalog::IndexId index = reader.Varint();
+  return {index, reader.Fixed<uint8_t>()};
+}
+
 std::string HistoryKey(Position first) {
   std::string key(kHistoryBase);
   PutBigEndian64(key, first.number());

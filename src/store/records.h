@@ -28,6 +28,11 @@ std::string TotalsKey(catalog::CollectionId collection);
 std::string GarbageKey(Prefix prefix);
 Prefix DecodeGarbage(std::string_view after_base);
 
+// A kept mark is an empty record under its collection's base.
+std::string MarksBase(catalog::CollectionId collection);
+std::string MarkKey(catalog::IndexId index, int bit);
+std::pair<catalog::IndexId, int> DecodeMark(std::string_view after_base);
+
 // `whole` is false between the first write of a step and its last, and while a layer settles. No
 // flush should ever catch that, so decoding throws if one did. The history shares the record so
 // that it cannot be stale: a release before 0.6.0 that moves the position of a copy drops it.

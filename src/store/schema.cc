@@ -31,6 +31,17 @@ uint32_t ReadMultikey(const Database& database, Prefix target) {
   return bits;
 }
 
+std::map<catalog::IndexId, uint32_t> ReadKeptMarks(const Database& database,
+                                                   catalog::CollectionId collection) {
+  std::map<catalog::IndexId, uint32_t> marks;
+  ForEachUnder(database, Family::kMeta, records::MarksBase(collection),
+               [&](std::string_view key, std::string_view /*value*/) {
+                 const auto [index, bit] = records::DecodeMark(key);
+                 marks[index] |= 1U << bit;
+               });
+  return marks;
+}
+
 BoundTarget Bind(const Target& target, const catalog::Collection& definition,
                  const Database& database, const CollectionSchema* earlier) {
   BoundTarget bound{.target = target};
@@ -69,7 +80,15 @@ uint64_t CollectionSchema::NewVersion() {
 CollectionSchema::CollectionSchema(std::shared_ptr<const catalog::Collection> definition_in,
                                    Layout layout_in, const Database& database,
                                    const CollectionSchema* earlier, const MultikeyBits& added)
-    : definition(std::move(definition_in)), layout(std::move(layout_in)) {
+    : definition(std::move(definition_in)),
+      layout(std::move(layout_in)),
+      desired{.format = definition->format, .max_cluster_bytes = kMaxClusterBytes},
+      writes_for_jobs(earlier != nullptr ? earlier->writes_for_jobs
+                                         : std::make_shared<std::atomic<uint64_t>>()) {
+  const auto is_reread = [](const auto& each) { return each.second == 0; };
+  kept_marks = earlier != nullptr && std::ranges::none_of(added, is_reread)
+                   ? earlier->kept_marks
+                   : ReadKeptMarks(database, definition->id);
   const auto bind_copy = [&](const Copy& copy, bool live) {
     for (const Target& target : copy.targets) {
       BoundTarget& bound = targets.emplace_back(Bind(target, *definition, database, earlier));
@@ -88,13 +107,39 @@ CollectionSchema::CollectionSchema(std::shared_ptr<const catalog::Collection> de
     const auto bound = std::ranges::find(targets, index.id,
                                          [](const BoundTarget& each) { return each.target.index; });
     if (bound == targets.end() || bound->target.mode != Mode::kDirect) return;
-    complete.push_back(
-        {&index, bound->target.prefix, bound->multikey, bound->function->generator()});
+    complete.push_back({&index, bound->target.prefix, bound->multikey | KeptMarks(index.id),
+                        bound->function->generator()});
     if (index.state == catalog::IndexState::kCommitted) ready.push_back(complete.back());
   };
   std::ranges::for_each(definition->indexes, add);
   std::ranges::for_each(definition->retired, add);
   if (layout.next) bind_copy(*layout.next, false);
+  cluster_multikey = targets.front().multikey != 0 ||
+                     (layout.live.format == desired.format && KeptMarks(kClusterMarks) != 0);
+  ListUnfed(earlier);
+}
+
+uint32_t CollectionSchema::KeptMarks(catalog::IndexId index) const {
+  const auto found = kept_marks.find(index);
+  return found == kept_marks.end() ? 0 : found->second;
+}
+
+void CollectionSchema::ListUnfed(const CollectionSchema* earlier) {
+  if (desired.format.version == 2 && (layout.deferral || layout.live.format != desired.format)) {
+    unfed.emplace_back();
+  }
+  for (const catalog::Index& index : definition->indexes) {
+    if (!layout.deferral && layout.live.Completes(index.id)) continue;
+    Unfed& added = unfed.emplace_back(index.id);
+    for (const BoundTarget& bound : targets) {
+      if (bound.target.index == index.id) added.function = bound.function;
+    }
+    for (size_t i = 0; earlier != nullptr && i < earlier->unfed.size(); ++i) {
+      if (earlier->unfed[i].index == index.id) added.function = earlier->unfed[i].function;
+    }
+    if (!added.function)
+      added.function = std::make_shared<TargetFunction>(TargetKind::kIndex, &index.spec);
+  }
 }
 
 void Schema::Put(const std::shared_ptr<const CollectionSchema>& collection) {

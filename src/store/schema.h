@@ -2,6 +2,7 @@
 // shared from one snapshot to the next.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string_view>
 #include <variant>
@@ -13,8 +14,17 @@
 
 namespace underway::store {
 
-// Multikey bits by target.
+// Multikey bits by target. No bits say that its collection's kept marks have changed.
 using MultikeyBits = std::vector<std::pair<Prefix, uint32_t>>;
+
+// Stands for the desired format's cluster key, among indexes.
+inline constexpr catalog::IndexId kClusterMarks = 0;
+
+// An index of the definition that some versions of documents may never reach on this member.
+struct Unfed {
+  catalog::IndexId index = kClusterMarks;
+  std::shared_ptr<const TargetFunction> function;  // Null for kClusterMarks.
+};
 
 struct CollectionSchema {
   // Reuses what it can of `earlier`. The other multikey bits are `added`, or read from `database`.
@@ -22,15 +32,25 @@ struct CollectionSchema {
                    const Database& database, const CollectionSchema* earlier,
                    const MultikeyBits& added);
 
+  uint32_t KeptMarks(catalog::IndexId index) const;
+  bool HasJob() const { return layout.next || !unfed.empty() || ready.size() != complete.size(); }
+
   std::shared_ptr<const catalog::Collection> definition;
   Layout layout;
   std::vector<BoundTarget> targets;
   std::vector<IndexView> complete;
   std::vector<IndexView> ready;
-  uint64_t version = NewVersion();  // See CollectionView::version.
+  // Multikey bits that count beside the targets' own, and outlast them. See batch_marks.cc.
+  std::map<catalog::IndexId, uint32_t> kept_marks;
+  std::vector<Unfed> unfed;
+  Copy desired;  // Without targets.
+  bool cluster_multikey = false;
+  std::shared_ptr<std::atomic<uint64_t>> writes_for_jobs;  // See CollectionView.
+  uint64_t version = NewVersion();                         // See CollectionView::version.
 
  private:
   static uint64_t NewVersion();
+  void ListUnfed(const CollectionSchema* earlier);
 };
 
 // How the catalog is stored. A change is written as parts, but a copy of the store needs the whole

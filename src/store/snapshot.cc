@@ -44,7 +44,8 @@ uint64_t CollectionView::version() const { return schema_->version; }
 const Layout& CollectionView::layout() const { return schema_->layout; }
 std::span<const BoundTarget> CollectionView::targets() const { return schema_->targets; }
 std::span<const IndexView> CollectionView::ReadyIndexes() const { return schema_->ready; }
-bool CollectionView::cluster_multikey() const { return schema_->targets.front().multikey != 0; }
+bool CollectionView::cluster_multikey() const { return schema_->cluster_multikey; }
+uint64_t CollectionView::writes_for_jobs() const { return *schema_->writes_for_jobs; }
 
 bool CollectionView::FindById(std::string_view id_key, Record& record) const {
   if (layout().Defers(id_key)) FailDeferred(*this);

@@ -110,6 +110,8 @@ class CollectionView {
   // The live copy's targets, then the next copy's.
   std::span<const BoundTarget> targets() const;
   const BoundTarget* FindTarget(Prefix prefix) const;
+  // About how many writes have given a job more to do, from the store's opening until now.
+  uint64_t writes_for_jobs() const;
   // Document keys, ascending, that cut `range` into about `parts` pieces of like size on disk.
   // Fewer if there is little data. Its cost grows with `parts`, not with the collection.
   std::vector<std::string> SplitPoints(const KeyRange& range, size_t parts) const;
@@ -119,6 +121,7 @@ class CollectionView {
   const Snapshot& snapshot() const { return *snapshot_; }
 
  private:
+  friend class Batch;
   friend class Snapshot;
 
   const Snapshot* snapshot_ = nullptr;

@@ -133,6 +133,7 @@ class Step {
   void SetRecord(std::string_view key, std::optional<std::string_view> value);
   std::shared_ptr<const catalog::Collection> DefinitionOf(catalog::CollectionId collection) const;
   void RecordLayouts();
+  void RecordMarks(catalog::CollectionId collection);
   void RecordCatalog();
   std::shared_ptr<const Schema> NextSchema() const;
   TotalsMap NextTotals() const;

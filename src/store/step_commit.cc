@@ -132,15 +132,36 @@ void Step::RecordLayouts() {
     if (definition) continue;
     edits_->layouts.erase(id);
     keep_only(id, {});
+    RecordMarks(id);
     SetRecord(records::LayoutKey(id), std::nullopt);
     SetRecord(records::TotalsKey(id), std::nullopt);
   }
   for (auto& [id, edited] : edits_->layouts) {
     DropObsoleteIndexes(*DefinitionOf(id), edited);
     keep_only(id, PrefixesOf(edited));
+    RecordMarks(id);
     SetRecord(records::LayoutKey(id), records::EncodeLayout(edited));
   }
   if (edits_->prefixes) SetRecord(records::kPrefixesKey, EncodePrefixes(*edits_->prefixes));
+}
+
+// An index keeps its marks when this member makes it anew, and until it is dropped.
+void Step::RecordMarks(catalog::CollectionId collection) {
+  const CollectionSchema* known = before_->schema_->Find(collection);
+  if (known == nullptr) return;
+  const std::shared_ptr<const catalog::Collection> definition = DefinitionOf(collection);
+  const auto stays = [&](catalog::IndexId index) {
+    return definition && (index == kClusterMarks ? definition->format == known->definition->format
+                                                 : definition->FindIndex(index) != nullptr);
+  };
+  for (const auto& [index, bits] : known->kept_marks) {
+    if (!stays(index)) batch_->ForgetMarks(*known, index);
+  }
+  for (const IndexView& index : known->complete) {
+    if (stays(index.definition->id) && layout(collection).Find(index.prefix) == nullptr) {
+      batch_->KeepMarks(*known, index.definition->id, index.multikey);
+    }
+  }
 }
 
 void Step::RecordCatalog() {
