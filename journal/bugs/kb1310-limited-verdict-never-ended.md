@@ -11,8 +11,14 @@
 
 **Tests.** `AVerdictsLimitCoversOnlyTheKeysOfItsStart` and `test_outpaced_jobs.py`.
 
-**What remains is open.** Keys that were inserted during the verdict are searched without the limit, even once the inserts have stopped. An independent, model-run review found the argument for that
-unsound: it covers only inserts that go on outrunning the limit. After they stop, both the limit and the end can be kept.
+**That passed the limit without need.** Keys that were inserted during the verdict were searched without the limit, even once the inserts had stopped. The drain, the comparison and the replay of a turn
+scaled their charge down in the same way. An independent, model-run review found the argument for that unsound: it covers only inserts that go on outrunning the limit.
 
-**Left to try.** Charge every key while the remaining work shrinks, and pass the limit only while it grows.
-`test_a_verdict_keeps_to_its_limit_after_a_burst_of_inserts` in `tests/known/test_jobs.py` keeps the case.
+**Second fix.** Each of those phases charges every item. The store counts the writes that give a job more to do, and the throttle compares them with the limit every few seconds. From the third interval in which they
+exceed nine tenths of it, the job may work off four times that interval's writes at a lower charge, but never lower than before. So a single burst is worked through under the limit, and both steady and
+repeated excess still end. While writes outrun the limit for good, no phase that must see them all can both keep to it and end.
+
+**Tests.** Three tests of a burst in `test_outpaced_jobs.py`, for the verdict, the drain and the replay, and `ThrottleTest`. The unit test of the first fix required the limit to be passed with no writes
+going on. It now gives the throttle outrunning writes first, as `AnOutrunVerdictsLimitCoversOnlyTheKeysOfItsStart`.
+
+**Cost.** A limited job beside many writes takes longer. The unique build of `test_outpaced_jobs.py` took 22 s in one run, with its checks.

@@ -15,5 +15,11 @@ verdict, the comparison and the replay also scale their charge to the documents 
 The rest is paced by the scheduler, like any job without a limit. The verdict keeps its count in its checkpoint. The replay counts again after a restart, but
 a larger backlog lowers the weight of each change, so it still gains.
 
-**What this leaves of the promise.** The manual says that a limit applies to each phase. What was written during the job is worked through faster than that, even if the writes have stopped
-(`test_a_verdict_keeps_to_its_limit_after_a_burst_of_inserts`). While inserts outrun the limit, no phase that must see them all can both keep to it and end.
+**That was too generous.** What was written during the job passed the limit even after the writes had stopped. The scaled charge is now only a floor, and applies while writes outrun the limit.
+
+| When to pass the limit | Outcome |
+|---|---|
+| When the collection's count grows faster | On paper. A queue, or updates that raise keys, add work at a steady count |
+| In any round after one with more writes than the limit | On paper. One burst would be worked off at once |
+| After several such rounds in a row | On paper. A large batch every minute would never be noticed, and the job would never end |
+| From the third such round on, for four times that round's writes | **Chosen.** See `Throttle::Weight` |

@@ -60,6 +60,7 @@ void Builder::Close() {
 void Builder::Bind() {
   const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
   const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
+  env_.throttle.NoteWrites(collection.writes_for_jobs());
   const std::vector<store::Target> earlier =
       std::exchange(targets_, std::vector<store::Target>(state_.targets.size()));
   source_ = {.snapshot = [this] { return pinned_ ? pinned_ : store_.Current(); },

@@ -125,8 +125,8 @@ bool Comparison::Advance() {
 
 void Comparison::Read(Round& round, Range piece, std::vector<Digest>& digests) const {
   const auto slot = static_cast<uint8_t>(piece.begin[0]);
-  const double share =
-      env_.progress.ScanShare(env_.progress.Read().tally.comparable / digests.size());
+  const double share = env_.throttle.Weight(
+      1, env_.progress.ScanShare(env_.progress.Read().tally.comparable / digests.size()));
   Round::Stride stride(round, &Tally::compared,
                        digests.size() == 1 ? 0 : share / static_cast<double>(digests.size()));
   Digest digest;

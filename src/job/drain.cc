@@ -45,9 +45,15 @@ uint64_t CountSideRecords(const store::Snapshot& snapshot, store::Prefix side) {
   return count;
 }
 
+double SideRecordCharge(const Environment& env) {
+  const Tally tally = env.progress.Read().tally;
+  return env.throttle.Weight(tally.entries == 0 ? 1 : std::min(1.0, tally.EntryWeight()),
+                             tally.SideRecordWeight());
+}
+
 void DrainRound(const Environment& env, std::span<const store::Target> targets, RangeSet& left) {
   const Deadline deadline = Clock::now() + env.options.checkpoint_interval;
-  const double weight = env.progress.Read().tally.SideRecordWeight();
+  const double weight = SideRecordCharge(env);
   runtime::Task::Options options = env.TaskOptions();
   options.idles = true;  // But for its steps.
   const runtime::Task task(env.store.scheduler(), runtime::Priority::kJob, options);

@@ -12,6 +12,9 @@ namespace underway::job {
 // For display. It stops at ten million.
 uint64_t CountSideRecords(const store::Snapshot& snapshot, store::Prefix side);
 
+// What a side record counts for toward the rate limit, in documents.
+double SideRecordCharge(const Environment& env);
+
 // One round of short steps. `targets` go by slot. Takes what it drained out of `left`.
 void DrainRound(const Environment& env, std::span<const store::Target> targets, RangeSet& left);
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "job/drain.h"
 #include "job/reference.h"
 #include "runtime/task.h"
 #include "store/cached_documents.h"
@@ -287,7 +288,7 @@ void CatchUpRound(const Environment& env, std::span<const store::Target> targets
               {.least_worker_bytes = kWriterBytes,
                .most_worker_bytes = kMostWorkerBytes,
                .write_bytes = env.WritableBytes()});
-  const double weight = env.progress.Read().tally.SideRecordWeight();
+  const double weight = SideRecordCharge(env);
   const SegmentFiles no_files{env.store.files()};
   std::vector<store::TableWriter> tables;
   round.Run([&] {

@@ -33,7 +33,8 @@ double Tally::EntryWeight() const {
   return entries == 0 ? 0 : static_cast<double>(documents) / static_cast<double>(entries);
 }
 
-// So that however much was written meanwhile, a limited drain takes no longer than the scan.
+// So that however much was written meanwhile, a drain that writes outrun takes no longer than the
+// scan.
 double Tally::SideRecordWeight() const { return Share(documents, side_records); }
 
 double Tally::Work() const {

@@ -91,14 +91,15 @@ void Apply(const store::CollectionView& collection, const Deferred& deferred, st
 Replay::Replay(const Environment& env, catalog::CollectionId collection)
     : env_(env), id_(collection), helpers_("replay", kHelpers) {}
 
-// Only the backlog counts. If later writes
-// counted too, inserts above the limit would keep the member aside for ever.
+// While writes outrun the limit, only the backlog may count, or they would keep the member aside
+// for ever.
 double Replay::Weight() {
   if (env_.throttle.rate() == 0) return 0;
   const std::shared_ptr<const store::Snapshot> snapshot = env_.store.Current();
   const store::CollectionView& collection = FindCollection(*snapshot, id_);
   if (!backlog_) backlog_ = CountSideRecords(*snapshot, collection.layout().deferral->buffer);
-  return applied_ < *backlog_ ? env_.progress.ScanShare(*backlog_) : 0;
+  env_.throttle.NoteWrites(collection.writes_for_jobs());
+  return env_.throttle.Weight(1, applied_ < *backlog_ ? env_.progress.ScanShare(*backlog_) : 0);
 }
 
 bool Replay::Advance() {

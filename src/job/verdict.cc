@@ -127,8 +127,8 @@ class DuplicateSearch {
     return true;
   }
 
-  // Only a search under a limit visits every key, and so needs to know how many there are. It
-  // pays for as many as there were at its start, or it would chase inserts for ever.
+  // Only a search under a limit visits every key, and so needs to know how many there are. While
+  // inserts outrun it, it may pay for only as many as there were at its start.
   void Weigh(const store::CollectionView& collection, const std::vector<catalog::IndexId>& ids) {
     double keys = 0;
     for (const catalog::IndexId id : ids) {
@@ -142,7 +142,10 @@ class DuplicateSearch {
     if (state_.documents == 0) state_.documents = collection.count();
     const bool paid = static_cast<double>(env_.progress.Read().tally.checked) >
                       keys * static_cast<double>(state_.documents);
-    key_weight_ = paid ? 0 : env_.progress.ScanShare(state_.documents) / std::max(keys, 1.0);
+    const double whole = 1 / std::max(keys, 1.0);
+    env_.throttle.NoteWrites(collection.writes_for_jobs());
+    key_weight_ =
+        env_.throttle.Weight(whole, paid ? 0 : whole * env_.progress.ScanShare(state_.documents));
     env_.progress.Set(&Tally::verdict_entries,
                       static_cast<uint64_t>(keys * static_cast<double>(collection.count())));
   }
@@ -185,8 +188,7 @@ class DuplicateSearch {
     if (index.prefix != state_.target) return round.End();
     // A limit counts documents, and the phase keeps to it like any other.
     using Visit = store::DuplicateScan::Visit;
-    const Visit visit =
-        env_.throttle.rate() == 0 || key_weight_ == 0 ? Visit::kSuspects : Visit::kEveryKey;
+    const Visit visit = env_.throttle.rate() == 0 ? Visit::kSuspects : Visit::kEveryKey;
     for (store::DuplicateScan scan(collection, index, {piece.begin, piece.end}, visit);
          scan.Next();) {
       if (scan.duplicated()) {

@@ -4,13 +4,9 @@ import time
 
 from driver_tools import ready_indexes
 from harness import BINARY, wait_until
-from indexes.test_repeated_replacements import REQUEST, indexed_shop, replacements
 from job_tools import (
     BY_FIRM,
-    BY_SERIAL,
     Invoices,
-    Job,
-    make_leader,
     unique_build_behind_a_paused_one,
 )
 from known_bugs import known_bug
@@ -54,18 +50,6 @@ def test_a_follower_lists_every_committed_index_or_fails(make_set):
     assert not reply["ok"] or len(reply["cursor"]["firstBatch"]) == 2
 
 
-@known_bug("KB433", "a new leader cannot know that a replacement was never answered")
-def test_a_replace_that_timed_out_is_joined_under_the_next_leader(make_set):
-    members = make_set(3)
-    shop = indexed_shop(members)
-    reply = shop.command(dict(REQUEST), docsPerSecond=1, maxTimeMS=1000, check=False)
-    assert reply["code"] == 50
-    [job] = wait_until(lambda: replacements(members), "the build")
-    Job(members, job["id"]).await_end()
-    make_leader(members, members.followers()[0])
-    assert wait_until(lambda: shop.command(dict(REQUEST), wait=False))["jobId"] == job["id"]
-
-
 @known_bug("KB435", "after two minutes without room, a migration's switch restarts a build")
 def test_a_build_that_waits_for_space_keeps_its_work(make_set):
     members = make_set(1)
@@ -87,19 +71,6 @@ def test_a_build_that_waits_for_space_keeps_its_work(make_set):
     for _ in range(150):
         time.sleep(1)
         assert invoices.format_on(member) == 1, "the switch has changed every entry of the build"
-
-
-@known_bug("KB1310", "a verdict does not charge its rate limit for what was written meanwhile")
-def test_a_verdict_keeps_to_its_limit_after_a_burst_of_inserts(make_set):
-    members = make_set(1)
-    invoices = Invoices(members, count=1500)
-    job = invoices.build(BY_SERIAL)
-    job.await_phase(members.leader(), "verdict")
-    job.limit(1)
-    invoices.collection.insert_many({"serial": f"later-{n}"} for n in range(30_000))
-    job.limit(1000)
-    time.sleep(10)
-    assert job.on(members.leader())["phase"] == "verdict"
 
 
 @known_bug("KB1495", "the rebuild at the upgrade takes in duplicates that 0.6.0 had let in")

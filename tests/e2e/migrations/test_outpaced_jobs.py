@@ -3,6 +3,7 @@
 import contextlib
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -79,3 +80,48 @@ def test_a_migration_ends_in_place_and_beside_the_old_copy(make_set):
             job.await_phase(member, "done")
         wait_until(lambda: serves(tight), "it to serve again")
     invoices.check()
+
+
+def insert_a_burst(job, invoices):
+    job.control("pause")
+    invoices.collection.insert_many({"serial": f"rising-{n}", "firm": n} for n in range(30_000))
+    job.limit(200)
+    job.control("resume")
+
+
+def assert_stays_in(phase, job, member):
+    """The burst takes 150 s under the limit. The documents of the start take under 8 s."""
+    job.await_phase(member, phase)
+    time.sleep(10)
+    assert job.on(member)["phase"] == phase
+    job.await_end()
+
+
+def test_a_verdict_keeps_to_its_limit_after_a_burst_of_inserts(make_set):
+    members = make_set(1)
+    invoices = Invoices(members, count=DOCUMENTS)
+    job = invoices.build(BY_SERIAL, rate=100)
+    job.await_phase(members.leader(), "verdict")
+    insert_a_burst(job, invoices)
+    assert_stays_in("verdict", job, members.leader())
+
+
+def test_a_drain_keeps_to_its_limit_after_a_burst_of_inserts(make_set):
+    members = make_set(1)
+    invoices = Invoices(members, count=DOCUMENTS)
+    job = invoices.build(BY_FIRM, rate=100)
+    job.await_phase(members.leader(), "merge")
+    insert_a_burst(job, invoices)
+    assert_stays_in("drain", job, members.leader())
+
+
+def test_the_replay_of_a_turn_keeps_to_its_limit_after_a_burst_of_inserts(make_set):
+    members = make_set(3, start=False)
+    tight = members.members[0]
+    make_tight(tight)
+    invoices = Invoices(members.start(), count=DOCUMENTS)
+    job = invoices.migrate(2, rate=100)
+    job.wait(tight, lambda state: state.get("docsDone"), "the turn")
+    insert_a_burst(job, invoices)
+    job.wait(tight, lambda state: state.get("backlog") and state["percent"] >= 98, "the replay")
+    assert_stays_in("drain", job, tight)

@@ -249,7 +249,7 @@ TEST_P(DuplicatesTest, MatchesAModelThroughRestartsFlushesAndCompactions) {
   EXPECT_GT(Expected().size(), 50);
 }
 
-TEST_P(DuplicatesTest, AVerdictsLimitCoversOnlyTheKeysOfItsStart) {
+TEST_P(DuplicatesTest, AnOutrunVerdictsLimitCoversOnlyTheKeysOfItsStart) {
   Begin(2000);
   while (Advance()) continue;
   db_->Change(catalog::Enforce{job_});
@@ -260,6 +260,10 @@ TEST_P(DuplicatesTest, AVerdictsLimitCoversOnlyTheKeysOfItsStart) {
   store().Run([&](store::Step& step) { step.PutJobRecord(work.record, Encode(begun)); });
   throttle_.SetRate(20);  // 100 s, if later inserts counted.
   const Clock::time_point began = Clock::now();
+  for (int round = 0; round < 4; ++round) {
+    throttle_.Weight(1, 1);
+    throttle_.NoteWrites(round * 10'000, began - std::chrono::seconds(3 * (3 - round)));
+  }
   EXPECT_FALSE(ReachVerdict(*env_, work).value().duplicates);
   EXPECT_LT(Clock::now() - began, std::chrono::seconds(90));
 }
