@@ -71,7 +71,7 @@ class Engine::Parts {
         replica_(replica),
         writer_(writer),
         self_(replica.status().self),
-        aside_(store, options.is_copied, [&applier] { applier.DropPins(); }),
+        aside_(store, options.is_copied, applier.pins()),
         runner_(store, options,
                 {.turns =
                      [this](const catalog::Catalog& catalog, const catalog::Collection& c) {
@@ -274,8 +274,9 @@ class Engine::Parts {
 
   void Receive(const MemberId& from, std::string_view note) {
     if (note == effect::kPinRequest) return;
-    if (catalog::JobId build = 0; note.starts_with(kAnswerNote) &&
-                                  absl::SimpleAtoi(note.substr(kAnswerNote.size()), &build)) {
+    if (catalog::JobId build = 0;
+        note.starts_with(kAnswerNote) &&
+        absl::SimpleAtoi(std::string(note.substr(kAnswerNote.size())), &build)) {
       return LogAnswer(build);
     }
     try {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "apply/pins.h"
 #include "base/set_version.h"
 #include "store/store.h"
 
@@ -16,6 +17,8 @@ constexpr std::chrono::seconds kNotice{1};
 constexpr std::chrono::seconds kLasting{5};
 constexpr size_t kLeastVoters = 3;
 constexpr size_t kLeastElectable = 2;  // One leads, and one can take over.
+// With less room the turn may stand still, so the old versions that pins keep must go.
+constexpr uint64_t kLeastRoomBesidePins = 32 << 20;
 
 // The set, as this member sees it. Only `voters` counts the member itself.
 struct Census {
@@ -51,6 +54,17 @@ struct Census {
   size_t voters = 0, serving = 0, whole = 0, electable = 0, serving_electable = 0;
 };
 
+std::set<catalog::CollectionId> Migrating(const store::Store& store) {
+  std::set<catalog::CollectionId> migrating;
+  for (const auto now = store.Current(); const store::CollectionView& each : now->unfinished()) {
+    const store::Layout& layout = each.layout();
+    if (layout.deferral || layout.next || each.format() != each.definition().format) {
+      migrating.insert(each.definition().id);
+    }
+  }
+  return migrating;
+}
+
 }  // namespace
 
 bool StepAside::Update(const replica::Status& status, bool can_read, int set_version, bool wanted) {
@@ -84,7 +98,7 @@ bool StepAside::Update(const replica::Status& status, bool can_read, int set_ver
   } else if (!defers && !wanted) {
     next.wait = "stepping aside to migrate in place";
   }
-  if (defers) drop_pins_();
+  if (defers) NarrowPins();
   const std::string reader = wanted && !defers ? LongReader() : "";
   if (!reader.empty()) {
     next.busy = true;
@@ -103,12 +117,20 @@ bool StepAside::Update(const replica::Status& status, bool can_read, int set_ver
 // The patience doubles, so that readers which always overlap are outlasted in the end.
 std::string StepAside::LongReader() {
   if (attempt_.given_up) {
-    if (store_.HasSnapshotsBefore(*attempt_.fence)) return "open cursors";
+    if (store_.HasReadersBefore(*attempt_.fence, Migrating(store_))) return "open cursors";
     attempt_ = {.patience = 2 * attempt_.patience};
   }
   if (!is_copied_()) return "";
   attempt_ = {.patience = attempt_.patience};
   return "a backup or a copy of this member";
+}
+
+void StepAside::NarrowPins() {
+  const runtime::DiskLedger& ledger = *store_.ledger();
+  if (ledger.RoomInPlace() == 0 || ledger.RoomToFinish() < kLeastRoomBesidePins)
+    return pins_.Clear();
+  const std::set<catalog::CollectionId> migrating = Migrating(store_);
+  pins_.Narrow([&](const auto& snapshot) { return store_.Without(snapshot, migrating); });
 }
 
 void StepAside::AwaitReaders(const replica::Status& status, Standing& standing) {
@@ -123,8 +145,8 @@ void StepAside::AwaitReaders(const replica::Status& status, Standing& standing) 
     return;
   }
   if (!attempt_.fence) attempt_.fence = store_.Fence();
-  drop_pins_();
-  if (!store_.HasSnapshotsBefore(*attempt_.fence)) return standing.wait.clear();
+  NarrowPins();
+  if (!store_.HasReadersBefore(*attempt_.fence, Migrating(store_))) return standing.wait.clear();
   attempt_.given_up = now > *attempt_.aside_since + attempt_.patience;
   standing.aside = !attempt_.given_up;
 }

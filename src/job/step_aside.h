@@ -12,6 +12,9 @@
 #include "job/plan.h"
 #include "replica/status.h"
 
+namespace underway::apply {
+class Pins;
+}
 namespace underway::store {
 class Store;
 }
@@ -20,9 +23,8 @@ namespace underway::job {
 
 class StepAside {
  public:
-  // `drop_pins` closes the snapshots that are kept only for reads to come.
-  StepAside(store::Store& store, std::function<bool()> is_copied, std::function<void()> drop_pins)
-      : store_(store), is_copied_(std::move(is_copied)), drop_pins_(std::move(drop_pins)) {}
+  StepAside(store::Store& store, std::function<bool()> is_copied, apply::Pins& pins)
+      : store_(store), is_copied_(std::move(is_copied)), pins_(pins) {}
 
   // Returns whether the standing has changed. One thread at a time.
   bool Update(const replica::Status& status, bool can_read, int set_version, bool wanted);
@@ -39,11 +41,13 @@ class StepAside {
 
   // What this member waits for while it serves, if anything.
   std::string LongReader();
+  // Takes the migrating collections out of the snapshots that are kept only for reads to come.
+  void NarrowPins();
   void AwaitReaders(const replica::Status& status, Standing& standing);
 
   store::Store& store_;
   const std::function<bool()> is_copied_;
-  const std::function<void()> drop_pins_;
+  apply::Pins& pins_;
   Attempt attempt_;
   Clock::time_point led_at_ = Clock::now();  // By another member.
   Clock::time_point spared_at_ = led_at_;

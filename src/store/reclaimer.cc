@@ -35,6 +35,7 @@ void Reclaimer::Observe(const Snapshot& published) {
     garbage_since_.clear();
     observed_ = {};
     eras_.clear();
+    parts_.clear();
   }
   if (eras_.size() == eras_.capacity()) {
     ForgetEras();
@@ -55,7 +56,24 @@ void Reclaimer::Observe(const Snapshot& published) {
   wake_.notify_all();
 }
 
+void Reclaimer::ObservePart(const Snapshot& part) {
+  const std::lock_guard lock(mutex_);
+  if (database_ == part.database_.get()) parts_.emplace_back(part.schema_);
+}
+
+bool Reclaimer::HasReaders(uint64_t before, const std::set<catalog::CollectionId>& collections) {
+  const std::lock_guard lock(mutex_);
+  ForgetEras();
+  const auto has_one = [&](const std::weak_ptr<const Schema>& part) {
+    const std::shared_ptr<const Schema> schema = part.lock();
+    return schema &&
+           std::ranges::any_of(collections, [&](auto id) { return schema->Find(id) != nullptr; });
+  };
+  return (!eras_.empty() && eras_.front().began < before) || std::ranges::any_of(parts_, has_one);
+}
+
 void Reclaimer::ForgetEras() {
+  std::erase_if(parts_, [](const auto& schema) { return schema.expired(); });
   std::erase_if(eras_, [](const Era& era) { return era.schema.expired(); });
 }
 
@@ -70,7 +88,12 @@ uint64_t Reclaimer::OldestSnapshot(const Database& database) {
 
 bool Reclaimer::IsSeen(Prefix prefix, uint64_t since, uint64_t oldest_snapshot) const {
   const auto first = std::ranges::upper_bound(eras_, prefix.id, {}, &Era::next_prefix);
-  return oldest_snapshot < since && first != eras_.end() && first->began < since;
+  const auto sees = [&](const std::weak_ptr<const Schema>& part) {
+    const std::shared_ptr<const Schema> schema = part.lock();
+    return schema && schema->owners.contains(prefix.id);
+  };
+  return oldest_snapshot < since &&
+         ((first != eras_.end() && first->began < since) || std::ranges::any_of(parts_, sees));
 }
 
 std::map<Prefix, uint64_t> Reclaimer::Seen(const Database& database) {

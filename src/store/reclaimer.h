@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -26,6 +27,10 @@ class Reclaimer {
 
   // For each snapshot whose schema differs from the last one's, in order.
   void Observe(const Snapshot& published);
+  // For a result of Store::Without, while the snapshot that it was made of is still open.
+  void ObservePart(const Snapshot& part);
+  // Whether a schema from before that sequence number is in use, or a part that has one of these.
+  bool HasReaders(uint64_t before, const std::set<catalog::CollectionId>& collections);
   // See Store::FreeGarbage.
   bool FreeGarbage();
   // The garbage that an open snapshot may see, each with the sequence number of its drop.
@@ -53,9 +58,10 @@ class Reclaimer {
   std::condition_variable wake_;
   const Database* database_ = nullptr;
   Garbage observed_;
-  std::vector<Era> eras_;                     // In order.
-  std::map<Prefix, uint64_t> garbage_since_;  // RocksDB's sequence number.
-  uint64_t newest_garbage_ = 0;               // The greatest of those.
+  std::vector<Era> eras_;                           // In order.
+  std::vector<std::weak_ptr<const Schema>> parts_;  // They see only their own targets.
+  std::map<Prefix, uint64_t> garbage_since_;        // RocksDB's sequence number.
+  uint64_t newest_garbage_ = 0;                     // The greatest of those.
   bool stopping_ = false;
   std::thread thread_;
 };

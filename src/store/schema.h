@@ -4,6 +4,8 @@
 
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string_view>
 #include <variant>
 #include <vector>
@@ -69,7 +71,8 @@ struct Schema {
   records::Prefixes prefixes;
   Garbage garbage;
   Leftovers leftovers;
-  uint64_t leftovers_changes = 0;  // Since the store was opened.
+  std::optional<std::set<catalog::CollectionId>> closed;  // Only in one made by Store::Without.
+  uint64_t leftovers_changes = 0;                         // Since the store was opened.
   // Only Put and Erase change these.
   PersistentMap<catalog::CollectionId, std::shared_ptr<const CollectionSchema>> collections;
   PersistentMap<catalog::CollectionId, std::monostate> unfinished;

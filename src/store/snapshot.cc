@@ -159,7 +159,9 @@ struct Snapshot::ViewNode {
 Snapshot::Snapshot(std::shared_ptr<Database> database, std::shared_ptr<const Schema> schema,
                    Position position, TotalsMap totals)
     : database_(std::move(database)),
-      version_(database_->db().GetSnapshot()),
+      keeps_version_(database_->db().GetSnapshot(),
+                     [&db = database_->db()](const auto* version) { db.ReleaseSnapshot(version); }),
+      version_(keeps_version_.get()),
       epoch_(database_->epoch()),
       layer_(database_->layer()),
       schema_(std::move(schema)),
@@ -178,10 +180,19 @@ Snapshot::Snapshot(std::shared_ptr<const Snapshot> base, std::shared_ptr<const L
       position_(base_->position_),
       totals_(std::move(totals)) {}
 
-Snapshot::~Snapshot() {
-  delete views_.load(std::memory_order_relaxed);
-  if (!base_) database_->db().ReleaseSnapshot(version_);
+Snapshot::Snapshot(const Snapshot& whole, std::shared_ptr<const Schema> schema)
+    : database_(whole.database_),
+      keeps_version_(whole.keeps_version_),
+      version_(whole.version_),
+      epoch_(whole.epoch_),
+      layer_(whole.layer_),
+      schema_(std::move(schema)),
+      position_(whole.position_),
+      totals_(whole.totals_) {
+  CHECK(keeps_version_ != nullptr);
 }
+
+Snapshot::~Snapshot() { delete views_.load(std::memory_order_relaxed); }
 
 const catalog::Catalog& Snapshot::catalog() const { return *schema_->catalog; }
 uint64_t Snapshot::branch_bytes() const { return changes_ ? changes_->bytes() : 0; }
@@ -212,7 +223,11 @@ const CollectionView* Snapshot::FindCollection(catalog::CollectionId id) const {
       made->id = id;
       made->view.snapshot_ = this;
       made->view.schema_ = schema_->Find(id);
-      if (made->view.schema_ == nullptr) return nullptr;
+      if (made->view.schema_ == nullptr) {
+        if (!schema_->closed || !schema_->closed->contains(id)) return nullptr;
+        Fail(Code::kSnapshotTooOld,
+             "this member has given up the collection's part of the snapshot, to migrate in place");
+      }
       if (const Totals* totals = totals_.Find(id)) made->view.totals_ = *totals;
       if (link->compare_exchange_strong(node, made.get())) node = made.release();
     }

@@ -137,6 +137,8 @@ class Snapshot {
   // Made by a branch: `base` with `changes` on top.
   Snapshot(std::shared_ptr<const Snapshot> base, std::shared_ptr<const Layer> changes,
            std::shared_ptr<const Schema> schema, TotalsMap totals);
+  // Made by Store::Without: `whole` under another schema. It does not keep `whole` open.
+  Snapshot(const Snapshot& whole, std::shared_ptr<const Schema> schema);
   ~Snapshot();
   Snapshot(const Snapshot&) = delete;
   Snapshot& operator=(const Snapshot&) = delete;
@@ -155,6 +157,7 @@ class Snapshot {
   // Null if there is no such collection. Requests must use this one, which throws a retryable error
   // if the collection has a Deferral.
   const CollectionView* Find(std::string_view ns) const;
+  // Both throw kSnapshotTooOld for a collection that Store::Without has closed.
   const CollectionView* FindCollection(catalog::CollectionId id) const;
   // The collection that has this target.
   const CollectionView* FindOwner(Prefix target) const;
@@ -215,6 +218,7 @@ class Snapshot {
                                       std::string_view key) const;
 
   std::shared_ptr<Database> database_;
+  std::shared_ptr<const rocksdb::Snapshot> keeps_version_;  // Null in a branch.
   const rocksdb::Snapshot* version_;
   uint64_t epoch_;
   std::shared_ptr<const Layer> layer_;    // Usually null. Every read must look here first.

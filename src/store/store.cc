@@ -389,8 +389,30 @@ void Store::Recheck(const fs::path& file) const { database()->Recheck(file); }
 void Store::ReportDamage(const Error& damage) const { database()->ReportDamage(damage); }
 
 uint64_t Store::Fence() {
-  Run([](Step&) {});
+  const std::lock_guard step_lock(state_->step_mutex);
+  // With a schema of its own, since the reclaimer knows snapshots by their schemas.
+  state_->Run([](Step& step) { step.edits_->history = step.before().history(); });
   return Current()->version_->GetSequenceNumber();
+}
+
+bool Store::HasReadersBefore(uint64_t fence,
+                             const std::set<catalog::CollectionId>& collections) const {
+  return HasSnapshotsBefore(fence) && state_->reclaimer->HasReaders(fence, collections);
+}
+
+std::shared_ptr<const Snapshot> Store::Without(const std::shared_ptr<const Snapshot>& snapshot,
+                                               const std::set<catalog::CollectionId>& collections) {
+  const auto& closed = snapshot->schema_->closed;
+  if (closed && std::ranges::includes(*closed, collections)) return snapshot;
+  const auto schema = std::make_shared<Schema>(*snapshot->schema_);
+  if (!closed) schema->closed.emplace();
+  for (const catalog::CollectionId id : collections) {
+    schema->closed->insert(id);
+    if (schema->Find(id) != nullptr) schema->Erase(id);
+  }
+  const auto part = std::make_shared<const Snapshot>(*snapshot, schema);
+  state_->reclaimer->ObservePart(*part);
+  return part;
 }
 
 bool Store::HasSnapshotsBefore(uint64_t fence) const {

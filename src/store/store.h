@@ -13,6 +13,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <set>
 #include <span>
 
 #include "base/error.h"
@@ -137,6 +138,11 @@ class Store {
   // Every snapshot that exists now is before the result.
   uint64_t Fence();
   bool HasSnapshotsBefore(uint64_t fence) const;
+  // The same for a result of Fence, but not counting those that Without has closed to all of these.
+  bool HasReadersBefore(uint64_t fence, const std::set<catalog::CollectionId>& collections) const;
+  // A snapshot of the store's, but it neither reads these collections nor keeps their tables.
+  std::shared_ptr<const Snapshot> Without(const std::shared_ptr<const Snapshot>& snapshot,
+                                          const std::set<catalog::CollectionId>& collections);
   // Gives back the tables that hold only keys of a side buffer below `key`. Nothing may read those
   // again, even after a crash.
   void FreeBelow(Prefix side, std::string_view key);

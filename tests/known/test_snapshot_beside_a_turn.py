@@ -6,7 +6,7 @@ from known_bugs import known_bug
 from migrations.test_service_during_a_turn import tight_set
 
 
-@known_bug("KB903", "each member closes the snapshots of sessions at its turn")
+@known_bug("KB903", "a turn frees the old copy that a session of the migrating collection reads")
 def test_a_snapshot_session_outlasts_a_migration_in_place(make_set):
     members = tight_set(make_set)
     invoices = Invoices(members, count=1)
