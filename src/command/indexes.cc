@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "aggregate/views.h"
+#include "base/set_time.h"
 #include "bson/json.h"
 #include "command/batches.h"
 #include "command/client.h"
@@ -194,7 +195,7 @@ bool RepeatsReplacement(Call& call, const catalog::Collection* collection,
   job::Engine& jobs = call.member().jobs();
   const catalog::Job* job = call.snapshot()->catalog().FindJob(index->job);
   return jobs.open_builds().IsUnansweredReplacement(index->job) ||
-         (job != nullptr && job->unanswered && WallMillis() - job->finished_ms < kRepeatMillis) ||
+         (job != nullptr && job->unanswered && SetMillis() - job->finished_ms < kRepeatMillis) ||
          (std::ranges::any_of(collection->retired, named) &&
           jobs.CountReady(index->job, {}) < quorum);
 }
