@@ -196,10 +196,16 @@ void StatementJobs::Resume(Term term) {
     for (StatementProgress& progress : statements) {
       if (progress.finished_ms || Find(term, progress.id) != entries_.end()) continue;
       LogInfo("job {}: resuming a statement on {}", progress.id, progress.ns);
-      StatementDefinition definition = ReadDefinition(*snapshot, progress.id);
+      std::optional<StatementDefinition> definition = ReadDefinition(*snapshot, progress.id);
+      const bool is_lost = !definition;
       auto turn = progress.merge ? merge_turns_.Take(progress.ns, progress.collection) : nullptr;
       found.push_back({std::make_shared<StatementJob>(
-          services_, term, std::move(definition), std::move(progress), nullptr, std::move(turn))});
+          services_, term, std::move(definition).value_or(StatementDefinition()),
+          std::move(progress), nullptr, std::move(turn))});
+      if (is_lost) {
+        found.back().job->Stop(
+            Error(Code::kDataCorruptionDetected, "a salvage has lost the job's statement"));
+      }
       resumed.push_back(std::prev(found.end()));
     }
     entries_.splice(entries_.end(), found);

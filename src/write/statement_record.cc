@@ -237,9 +237,9 @@ std::string ReadFirstChunk(Draft& draft, const StatementProgress& progress) {
   return std::string(BodyOfRecord(*record));
 }
 
-StatementDefinition ReadDefinition(const store::Snapshot& snapshot, int64_t id) {
+std::optional<StatementDefinition> ReadDefinition(const store::Snapshot& snapshot, int64_t id) {
   const auto record = snapshot.SessionRecord(KeyOf(kDefinitionTag, id));
-  if (!record) Fail(Code::kDataCorruptionDetected, "job {} has lost its statement", id);
+  if (!record) return std::nullopt;
   return Decode<StatementDefinition>(*record);
 }
 

@@ -105,7 +105,8 @@ void ForgetChunks(Draft& draft, StatementProgress& progress, uint32_t before);
 std::string ReadFirstChunk(Draft& draft, const StatementProgress& progress);
 
 // Of a statement that is known to be running.
-StatementDefinition ReadDefinition(const store::Snapshot& snapshot, int64_t id);
+// Nothing if a salvage has lost it.
+std::optional<StatementDefinition> ReadDefinition(const store::Snapshot& snapshot, int64_t id);
 
 // The running statements, and the ended ones that are kept, oldest first. A running one has its
 // collection's present name, which its record may lack.

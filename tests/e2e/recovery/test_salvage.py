@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 from harness import underway, wait_until
+from merge_tools import await_end, control, load, midway
 from recovery.test_damage import SCANS, add_cold_scans, cold_table
 from replica_tools import SHORT_RETENTION, await_log, outrun_retention, overwrite, segments
 
@@ -222,3 +223,27 @@ def test_it_refuses_running_members_too_few_and_two_sets(members, make_set, tmp_
     stop_all(members)
     assert "only 2 of the 3 voters" in refusal(members.members[:2])  # One of them may be old.
     assert "not all of one set" in refusal(members.members + other.members)
+
+
+def test_a_job_whose_statement_is_lost_ends_and_holds_up_no_other(make_set, tmp_path):
+    """KB1643"""
+    members = make_set(1)
+    [member] = members.members
+    db = members.client.shop
+    load(db)
+    # It fills blocks of its own, before that of the job's progress.
+    large = {"$match": {"pad": {"$ne": os.urandom(1 << 20)}}}
+    with midway(db, [large, {"$merge": "t"}]) as (job, _):
+        control(db, job, "pause")
+        member.stop()
+    tables = (member.dir / "store").rglob("*.sst")
+    [table] = [path for path in tables if large["$match"]["pad"]["$ne"][-64:] in path.read_bytes()]
+    overwrite(table, table.read_bytes().index(large["$match"]["pad"]["$ne"][-64:]))
+    shutil.rmtree(member.dir / "log")
+    salvage([member], tmp_path / "saved", "--accept-data-loss")
+
+    db = restore(make_set, tmp_path / "saved").shop
+    ended = await_end(db)
+    assert ended["phase"] == "aborted" and "lost the job's statement" in ended["error"]
+    db.c.aggregate([{"$merge": "t"}], comment="runAsJob")
+    assert db.t.count_documents({}) == db.c.count_documents({})

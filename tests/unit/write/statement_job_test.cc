@@ -28,7 +28,7 @@ class StatementJobTest : public LoneWriterTest {
     StageStart(draft, definition, progress);
     const Position position = draft.Submit().position;
     Await([&] { return member_.replica().applied() >= position; });
-    return ReadDefinition(*member_.store().Current(), progress.id);
+    return ReadDefinition(*member_.store().Current(), progress.id).value();
   }
 
   std::shared_ptr<StatementJob> Resume(const StatementDefinition& definition) {
