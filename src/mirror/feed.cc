@@ -57,11 +57,12 @@ bool Covers(const Scope& scope, bson::View ns) {
 
 }  // namespace
 
-Feed::Feed(const Set& source, const Scope& scope, const Checkpoint& from)
+Feed::Feed(const Set& source, const Scope& scope, const Checkpoint& from, bool with_documents)
     : source_(source),
       scope_(scope),
       database_(CanWatch(source, scope.database) ? scope.database : ""),
       start_time_(from.time),
+      with_documents_(with_documents),
       lanes_(source.is_underway ? 1 : kMongoDbLanes),
       time_(from.time) {
   for (size_t lane = 0; lane < lanes_.size(); ++lane) {
@@ -117,6 +118,14 @@ void Feed::Follow(size_t lane, Link& source, const std::stop_token& stop) {
                              : open.Add("startAfter", lanes_[lane].token);
   open.Close().Close();
   if (lanes_.size() > 1) open.Push(ShareStage(lane, lanes_.size()));
+  if (!with_documents_)
+    open.PushOpen()
+        .Open("$match")
+        .Open("documentKey")
+        .Add("$exists", false)
+        .Close()
+        .Close()
+        .Close();
   open.PushOpen().Open("$project");
   for (const char* field :
        {"operationType", "clusterTime", "wallTime", "collectionUUID", "ns", "to", "documentKey"}) {

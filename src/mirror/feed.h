@@ -30,7 +30,7 @@ struct Changes {
 
 class Feed {
  public:
-  Feed(const Set& source, const Scope& scope, const Checkpoint& from);
+  Feed(const Set& source, const Scope& scope, const Checkpoint& from, bool with_documents = true);
 
   // What has come since the last call. Nothing if the source gave no news within `patience`. It
   // outlasts failovers, but throws any other error of the stream.
@@ -55,6 +55,7 @@ class Feed {
   const Scope scope_;
   const std::string database_;  // Of its streams. Empty for the whole set.
   const uint64_t start_time_;
+  const bool with_documents_;
 
   std::mutex mutex_;
   std::condition_variable_any changed_;

@@ -115,7 +115,22 @@ void Link::Change(std::string_view database, bson::Builder& command, const std::
     command.Add("collectionUUID", bson::Binary{absl::HexStringToBytes(uuid), client::kUuidSubtype});
   AddPass(command.Open("writeConcern").Add("w", "majority").Close());
   if (guard_) return SendRecorded(*this, database, command.Finish(), [this] { guard_(*this); });
-  Run(database, command.Finish());
+  const bson::Document request = command.Finish();
+  if (!set_.is_underway || pass_.empty()) {
+    Run(database, request);
+    return;
+  }
+  const std::string session = RandomBytes(16);
+  Retry([&] {
+    Run("admin", Command("ping", 1).Finish());  // It opens the connection.
+    bool answered = false;
+    try {
+      SendOnce(Leader(), session, database, request, answered);
+    } catch (const Error&) {
+      if (!answered) *set_.has_late_change = true;
+      throw;
+    }
+  });
 }
 
 // The pass tells Underway that it is no application's.

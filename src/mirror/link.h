@@ -1,6 +1,7 @@
 // One end of a mirror, which is a set of Underway or of MongoDB.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <stop_token>
@@ -44,6 +45,9 @@ struct Set {
   int64_t force = 0;                 // Changes whenever it is forced.
   int64_t clock_ahead_ms = 0;        // Of this machine's. For display.
   std::function<void()> on_connect;  // Of each of its links. See Witness.
+  // Set once a change of Underway's catalog has gone unanswered. Until the mirror's pass is
+  // another, that request may yet arrive.
+  std::shared_ptr<std::atomic<bool>> has_late_change = std::make_shared<std::atomic<bool>>();
 };
 
 // Not thread-safe: each thread has links of its own.

@@ -2,6 +2,7 @@
 // stops every database, so no scope applies.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <utility>
@@ -19,6 +20,11 @@ class LongWrites {
  private:
   using Operations = std::set<std::pair<std::string, int64_t>>;  // Members, and their ids.
 
+  // Those of the set, and of each member that `hello` leaves out.
+  std::vector<std::shared_ptr<const client::Topology>> Topologies(Link& source);
+
+  std::map<std::string, std::shared_ptr<const client::Topology>> hidden_;
+  Deadline dial_at_;
   Operations seen_;  // At the last look.
   Deadline look_at_;
 };

@@ -278,6 +278,18 @@ void BeginMirror(Link& source, Link& target, const Plan& plan) {
   throw Halt("another mirror to this target has just begun");
 }
 
+// What the last epoch had compared is lost with it.
+void BeginEpoch(Control& control) {
+  ++control.epoch;
+  control.stage = control.finishing() ? Stage::kComparing : Stage::kRunning;
+}
+
+void RequireTargetsBlock(Link& target, const Control& control) {
+  if (control.passed() || TakeTargetsBlock(target, control)) return;
+  CheckOwner(control, LoadControl(target));
+  throw Halt("{}", kLapsed);
+}
+
 }  // namespace
 
 bool StillHolds(Link& source, Link& target, const Control& finished) {
@@ -345,17 +357,23 @@ Control TakeOver(Link& source, Link& target, const Plan& plan) {
       now.departure = planned.departure;
     }
     now.consents.insert(planned.consents.begin(), planned.consents.end());
-    now.epoch = std::max(now.epoch, planned.epoch) + 1;
-    // What the last process had compared is lost with it.
-    now.stage = now.finishing() ? Stage::kComparing : Stage::kRunning;
+    now.epoch = std::max(now.epoch, planned.epoch);
+    BeginEpoch(now);
     return true;
   });
   CheckOwner({.id = planned.id, .epoch = control.epoch}, control);
-  if (!control.passed() && !TakeTargetsBlock(target, control)) {
-    CheckOwner(control, LoadControl(target));
-    throw Halt("{}", kLapsed);
-  }
+  RequireTargetsBlock(target, control);
   return control;
+}
+
+void TakeOverAgain(Link& target, Control& own) {
+  own = Update(target, own.id, [&](Control& now) {
+    CheckOwner(own, now);
+    if (now.passed()) return false;
+    BeginEpoch(now);
+    return true;
+  });
+  RequireTargetsBlock(target, own);
 }
 
 }  // namespace underway::mirror

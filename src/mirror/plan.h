@@ -49,5 +49,8 @@ bool TakeTargetsBlock(Link& target, const Control& control);
 
 // Records the plan, and makes this process the mirror's one writer. Returns its control record.
 Control TakeOver(Link& source, Link& target, const Plan& plan);
+// Voids what this process has sent so far, as a takeover by another would. Updates `own`, even if
+// it then throws.
+void TakeOverAgain(Link& target, Control& own);
 
 }  // namespace underway::mirror

@@ -50,12 +50,21 @@ class Runner {
         indexer_(source_witness_.set(), target_witness_, control, copier_),
         definer_(source_, target_, own_, options.users, contents_, copier_, indexer_, display) {}
 
-  // Returns once the copies have agreed. Throws Code::kInterrupted at a stop.
-  void Run() {
+  // Returns true once the copies have agreed, and false if the mirror needs another epoch. Throws
+  // Code::kInterrupted at a stop.
+  bool Run() {
     std::string trouble;
     for (int failures = 0; !control_.passed();) {
       try {
-        Step();
+        Obey();
+        if (control_.passed()) break;
+        if (!has_late_change()) {
+          Step();
+        } else if (pause_) {
+          GiveUp("the target did not answer a change just then");
+        } else {
+          return false;
+        }
         failures = 0;
         trouble.clear();
       } catch (const Halt&) {
@@ -70,6 +79,7 @@ class Runner {
         }
       }
     }
+    return true;
   }
 
   bool has_blocked() const { return static_cast<bool>(pause_); }
@@ -81,9 +91,9 @@ class Runner {
     return target;
   }
 
+  bool has_late_change() const { return *target_.set().has_late_change; }
+
   void Step() {
-    Obey();
-    if (control_.passed()) return;
     const Clock::time_point asked = Clock::now();
     lag_.Sample(asked, source_.CommittedTime());
     TakeChanges();
@@ -108,7 +118,8 @@ class Runner {
     const int64_t comparison = control_.finishing() ? control_.comparisons : 0;
     if (comparison != comparison_) {
       target_watch_.reset();
-      if (comparison != 0 && !target_.set().is_underway) target_watch_.emplace(target_, own_.scope);
+      if (comparison != 0 && (!target_.set().is_underway || !own_.scope.where.empty()))
+        target_watch_.emplace(target_, own_.scope);
       copier_.SetComparing(comparison != 0, control_.longest_pause_ms);
       comparison_ = comparison;
       enforcing_ = false;
@@ -203,7 +214,7 @@ class Runner {
     }
     const bool settled =
         enforcing_ && copier_.settled() && indexer_.settled() && definer_.settled();
-    const bool equal = settled && definer_.RulesOutLateChanges();
+    const bool equal = settled && !has_late_change() && definer_.RulesOutLateChanges();
     if (settled && definer_.late_change()) return AwaitLateChange();
     if (control_.stage == Stage::kStopping) return Conclude(equal);
     const bool ready = settled ? equal
@@ -331,11 +342,24 @@ class Runner {
 bool Run(const Set& source_set, const Set& target_set, const Plan& plan, const Options& options,
          const Display& display, const std::stop_token& stop) {
   Link source(source_set), target(target_set);
-  const Control own =
-      plan.kind == Plan::Kind::kFinished ? plan.control : TakeOver(source, target, plan);
+  Control own = plan.kind == Plan::Kind::kFinished ? plan.control : TakeOver(source, target, plan);
   std::optional<Runner> runner;
   try {
-    if (!own.passed()) runner.emplace(source_set, target_set, own, options, display, stop).Run();
+    for (bool again = false; !own.passed();) {
+      try {
+        if (again) {
+          runner.reset();
+          *target_set.has_late_change = false;
+          TakeOverAgain(target, own);
+          if (own.passed()) break;
+        }
+        if (runner.emplace(source_set, target_set, own, options, display, stop).Run()) break;
+        display.say("The target did not answer a change, so all definitions are matched again.");
+        again = true;
+      } catch (const Error& error) {
+        if (!again || !client::MayRetry(error) || !Sleep(stop, kFailurePause)) throw;
+      }
+    }
   } catch (const Error& error) {
     // No finish can pass without this process, and the source must not stay blocked.
     try {

@@ -1,6 +1,6 @@
 // MongoDB lets applications write to a mirror's target. So a comparison follows that target's
 // changes too, and looks again at whatever they name. No event says who wrote, so that includes the
-// mirror's own writes.
+// mirror's own writes. A firm's block leaves the target's definitions open in the same way.
 #pragma once
 
 #include "mirror/feed.h"
@@ -11,7 +11,9 @@ class TargetWatch {
  public:
   // Borrows the link.
   TargetWatch(Link& target, const Scope& scope)
-      : target_(target), feed_(target.set(), scope, {target.CommittedTime()}) {}
+      : target_(target),
+        feed_(target.set(), scope, {target.CommittedTime()},
+              /*with_documents=*/!target.set().is_underway) {}
 
   // What has come since the last call. Throws Halt if some changes cannot be known.
   std::optional<Changes> Take() try {

@@ -172,3 +172,25 @@ def test_a_collection_that_a_move_makes_has_its_expiry_before_its_documents(sets
     with watched_mirror(make_mirror, *sets, before, *WHERE) as mirror:
         mirror.finish()
     assert seen == [old.c.index_information()]
+
+
+@pytest.mark.parametrize("index", ["at_1", "firm_1__id_1"])
+def test_a_finish_sees_the_targets_indexes_change_up_to_its_pause(sets, make_mirror, index):
+    """KB1631"""
+    old, new = (each.client.shop for each in sets)
+    new.c.insert_one({"firm": 7})
+    for shop in (old, new):
+        shop.c.create_index(["firm", "_id"], unique=True)
+    changed = []
+
+    def before(command):
+        if "setWriteBlock" in command and not changed:
+            changed.append(True)
+            if index == "at_1":
+                new.c.create_index("at", expireAfterSeconds=60)
+            else:
+                new.c.drop_index(index)
+
+    with watched_mirror(make_mirror, *sets, before, *WHERE) as mirror:
+        assert f"differ in the index {index}" in fails(mirror, "finish")
+    old.c.insert_one(dict(FIRM))

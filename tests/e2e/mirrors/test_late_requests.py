@@ -1,4 +1,4 @@
-"""A request that reaches a MongoDB target late changes no live data."""
+"""A request that reaches a target late changes no live data."""
 
 import contextlib
 import signal
@@ -7,7 +7,7 @@ import threading
 import pytest
 from bson import decode_iter
 from harness import TIMEOUT, wait_until
-from mirror_tools import BODY_OFFSET, assert_equal, watched_mirror
+from mirror_tools import BLOCKED, BODY_OFFSET, assert_equal, contents, watched_mirror
 from mongodb import WITH_FAIL_POINTS, MongoSet, fail_point
 from raw_wire import ask
 from relay import relay
@@ -191,3 +191,37 @@ def test_a_way_backs_late_change_leaves_live_mongodbs_users_alone(make_set, make
         new.client.shop.command(change, "app", **({"pwd": "y"} if change == "updateUser" else {}))
         assert back.exit_code() == 1
     assert old.client.admin.system.users.find_one() == before
+
+
+@pytest.mark.parametrize("verb", ["create", "drop", "dropIndexes"])
+def test_an_underway_target_refuses_a_change_that_was_sent_again(make_set, make_mirror, verb):
+    """KB1630"""
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    shop, late = source.client.shop, []
+    shop.c.create_index("n")
+    change, undo = {
+        "create": CHANGES["create"],
+        "drop": (lambda db: db.c.drop(), lambda db: db.c.insert_one({})),
+        "dropIndexes": CHANGES["createIndexes"][::-1],
+    }[verb]
+
+    def answer(request, forward):
+        command = next(decode_iter(request[BODY_OFFSET:]))
+        if command.get(verb) == ("view" if verb == "create" else "c") and not late:
+            return late.append(command)
+        return forward(request)
+
+    def is_equal():
+        return contents(target.client.shop) == contents(shop)
+
+    with relay(target.members[0], answer) as address:
+        uris = (source.uri, f"mongodb://{address}/?directConnection=true")
+        with contextlib.closing(make_mirror(source, target, uris=uris)) as mirror:
+            mirror.start().following()
+            for step in (change, undo):
+                step(shop)
+                mirror.wait_until(is_equal)
+            [command] = late
+            assert ask(target.members[0], command, command.pop("$db")).get("code") == BLOCKED
+            mirror.finish()
+    assert_equal(mirror)

@@ -183,14 +183,22 @@ def test_a_finish_waits_for_what_mongodbs_block_would_cut_short(make_set, make_m
     assert_equal(mirror)
 
 
-@pytest.mark.parametrize("where", ["getMore", "follower"])
+@pytest.mark.parametrize("where", ["getMore", "follower", "hidden"])
 def test_so_does_it_for_a_merge_that_the_leader_does_not_show(make_set, make_mirror, where):
     """KB1257"""
     source, target = make_set(2, WITH_FAIL_POINTS, kind=MongoSet), make_set(1, name="new")
-    member = source.followers()[0] if where == "follower" else source.leader()
+    member = source.followers()[0] if where != "getMore" else source.leader()
     source.client.shop.c.insert_many({"_id": n} for n in range(10))
     source.wait_until_caught_up()
-    mirror = make_mirror(source, target).start().following()
+    uri = source.uri
+    if where == "hidden":  # KB1633
+        config = source.client.admin.command("replSetGetConfig")["config"]
+        config["members"][member.index] |= {"priority": 0, "hidden": True}
+        config["version"] += 1
+        wait_until(lambda: source.client.admin.command("replSetReconfig", config))
+        wait_until(lambda: member.client.admin.command("hello").get("hidden"))
+        uri = f"mongodb://{source.leader().address}/?replicaSet={source.name}"
+    mirror = make_mirror(source, target, uris=(uri, target.uri)).start().following()
 
     def merge():
         shop, stages = member.new_client().shop, [{"$set": {"fee": 1}}, {"$merge": "c"}]
