@@ -141,6 +141,7 @@ class Matcher {
         names_(names),
         hooks_(hooks),
         scope_(control.scope),
+        returns_(control.returns),
         originals_(originals),
         copies_(List(target, scope_)) {}
 
@@ -183,10 +184,12 @@ class Matcher {
     for (const Pair& pair : known) paired.insert(pair.target_uuid);
     // Release 0.6.0 saved no names. Under its block, an Underway target has only the mirror's.
     const bool unrecorded = names_.empty() && !known.empty();
+    const bool owns_views = names_.empty() && returns_;  // The move took them all.
     for (const auto& [ns, copy] : copies_) {
       const auto original = originals_.find(ns);
       const bool wanted = original != originals_.end();
-      if (paired.contains(copy.uuid) || (unrecorded && (wanted || target_.set().is_underway))) {
+      if (paired.contains(copy.uuid) || (owns_views && copy.is_view) ||
+          (unrecorded && (wanted || target_.set().is_underway))) {
         names.insert(ns);
       } else if (wanted && !names.contains(ns)) {
         if (!MayAdopt(original->second, copy)) {
@@ -334,6 +337,7 @@ class Matcher {
   std::set<std::string>& names_;
   const MatchHooks& hooks_;
   const Scope& scope_;
+  const bool returns_;
   const Listing& originals_;
   Listing copies_;
   std::map<std::string, Pair> pairs_;  // By namespace.

@@ -6,6 +6,7 @@ import threading
 import pytest
 from bson import decode_iter
 from harness import TIMEOUT
+from limits.test_old_costly_entries import start_old, upgrade
 from mirror_tools import BODY_OFFSET, assert_equal, contents
 from mongodb import MongoSet
 from relay import relay
@@ -140,3 +141,16 @@ def test_a_firm_can_be_removed_once_its_way_back_is_given_up(old, new, begin, ma
     begin(new, old, *WHERE).command("abort", "--discard")
     assert "Deleted 1 " in make_mirror(old, new).command("remove", *WHERE).stdout
     assert writers(old, new, document=FIRM) == [new]
+
+
+def test_a_way_back_drops_a_view_that_the_old_release_moved(make_set, make_mirror, release_0_6_0):
+    """KB1600"""
+    old, new = make_set(1, kind=MongoSet), start_old(make_set, release_0_6_0)
+    old.client.shop.c.insert_one({})
+    old.client.shop.create_collection("v", viewOn="c")
+    outward = make_mirror(old, new)
+    outward.binary = release_0_6_0
+    finish(outward.start().following())
+    upgrade(new, lambda member: member.stop()).client.shop.v.drop()
+    make_mirror(new, old).start().following().finish()
+    assert old.client.shop.list_collection_names(filter={"name": "v"}) == []

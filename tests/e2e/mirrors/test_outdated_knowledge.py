@@ -11,6 +11,7 @@ from harness import wait_until
 from mirror_tools import assert_equal, watched_mirror
 from mongodb import WITH_FAIL_POINTS, MongoSet, fail_point
 from pymongo import ReadPreference
+from raw_wire import ask
 from replica_tools import preload
 
 SLOW_BUILD = {"indexes": [{"name": "n", "key": {"n": 1}}], "docsPerSecond": 1, "wait": False}
@@ -202,6 +203,10 @@ def test_so_does_it_for_a_merge_that_the_leader_does_not_show(make_set, make_mir
 
     def merge():
         shop, stages = member.new_client().shop, [{"$set": {"fee": 1}}, {"$merge": "c"}]
+        if where == "hidden":  # PyMongo gives such a member no sessions.
+            command = {"aggregate": "c", "pipeline": stages, "cursor": {}}
+            assert ask(member, command | {"$readPreference": {"mode": "nearest"}}, "shop")["ok"]
+            return
         options = {"read_preference": ReadPreference.NEAREST}
         with shop.client.start_session() as session:
             size = {"batchSize": 0} if where == "getMore" else {}
