@@ -15,8 +15,8 @@ still lacks. `finish` still needs one moment at which every collection is equal,
 copies and compares it. That lengthens the pause. `test_a_small_collection_that_is_always_replaced_holds_up_no_finish` shows it.
 
 **Last.** A larger one was still awaited without end, since a pause that must fail is an outage for nothing. The limit now grows with `--max-pause-seconds`, by 2,000 documents a second. That figure is a cautious choice, and was not measured.
-If a collection past the limit has been replaced ten times in a row, and all else is ready, `finish` fails and names it and both remedies. That costs the comparison so far. The tests are
-`test_a_large_collection_that_is_always_replaced_holds_up_no_finish` and `test_one_that_is_too_large_for_the_pause_fails_the_finish_by_name`.
+If a collection past the limit has been replaced ten times in a row, and all else is ready, `finish` fails and names it and both remedies. That costs the comparison so far. The test is
+`test_a_large_collection_that_is_always_replaced_needs_a_long_pause`. The expected failure before it stopped after 60 replacements, which a loaded machine could use up before the pause.
 
 **Test.** A relay replaces the collection before each read of it: `test_a_collection_that_is_always_replaced_stops_no_other` in
 `tests/e2e/mirrors/test_one_collections_trouble.py`.

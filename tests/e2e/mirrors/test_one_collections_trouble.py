@@ -2,7 +2,6 @@
 
 import contextlib
 import struct
-import threading
 
 import bson
 import pytest
@@ -208,30 +207,8 @@ def test_more_refusals_than_can_be_listed_are_no_conflict(make_set, make_mirror)
     assert_equal(back)
 
 
-def test_a_large_collection_that_is_always_replaced_holds_up_no_finish(make_set, make_mirror):
-    """KB1154"""
-    source, target = make_set(1, name="old"), make_set(1, name="new")
-    client, lock, rounds = source.client, threading.Lock(), []
-    client.staging.c.insert_many({} for _ in range(20_001))
-
-    def replace():
-        client.staging.c.aggregate([{"$out": "report"}])
-        rename = {"renameCollection": "staging.report", "to": "shop.report", "dropTarget": True}
-        return client.admin.command(rename, check=False)["ok"]
-
-    def before(command):
-        with lock:
-            if command.get("find") == "report" and len(rounds) < 60:
-                rounds.append(replace())
-
-    with watched_mirror(make_mirror, source, target, before, "--db", "shop") as mirror:
-        replace()
-        mirror.finish()
-    assert not all(rounds)  # The pause has stopped that program.
-
-
-def test_one_that_is_too_large_for_the_pause_fails_the_finish_by_name(make_set, make_mirror):
-    """KB1154"""
+def test_a_large_collection_that_is_always_replaced_needs_a_long_pause(make_set, make_mirror):
+    """KB1154. The relay makes it seem large."""
     source, target = make_set(1, name="old"), make_set(1, name="new")
     shop = source.client.shop
     shop.c.insert_one({})
@@ -239,7 +216,7 @@ def test_one_that_is_too_large_for_the_pause_fails_the_finish_by_name(make_set, 
     def answer(request, forward):
         command = next(decode_iter(request[BODY_OFFSET:]))
         if command.get("count") == "report":
-            return reply_to(request, {"n": 1_000_000, "ok": 1})
+            return reply_to(request, {"n": 100_000, "ok": 1})
         if command.get("find") == "report":
             shop.command("aggregate", "c", pipeline=[{"$out": "report"}], cursor={}, check=False)
         return forward(request)
@@ -250,7 +227,9 @@ def test_one_that_is_too_large_for_the_pause_fails_the_finish_by_name(make_set, 
             mirror.start().following()
             shop.report.insert_one({})
             assert "shop.report is replaced faster" in fails(mirror, "finish")
-    shop.c.insert_one({})
+            shop.c.insert_one({})
+            mirror.finish()
+    assert_equal(mirror)
 
 
 def test_check_names_what_a_mongodb_target_cannot_make_or_use(make_set, make_mirror):
