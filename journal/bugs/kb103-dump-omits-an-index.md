@@ -25,5 +25,11 @@ A program that polls for readiness uses a secondary read preference or `$indexSt
 
 ## Still open
 
-Under a secondary read preference a follower still lists only what is ready on it. Waiting there too is a change of one line. It was not made, since the manual of 0.6.0 promises that list, and
-programs poll it to learn when a member is ready. They would get error 262 after 12 s. A backup script can pass `committed: true`. `test_a_follower_lists_every_committed_index_or_fails` shows it.
+Under a secondary read preference a follower still lists only what is ready on it. `test_a_follower_lists_every_committed_index_or_fails` shows it. A backup script can pass `committed: true`.
+
+**Tried, and undone.** Every client was made to wait. The known test then passed. But PyMongo's `index_information()` on a follower whose build was slow raised error 262 after 24 s, with its retry, and
+`test_a_leader_read_waits_for_an_acknowledged_index_whoever_asks` failed. The manual of 0.6.0 says that `listIndexes` works on a follower under any preference and lists what is ready there, and programs
+poll it for that. A minority that ends a large build minutes after the commit is the usual case, so those programs would fail in plain use.
+
+**Why no answer serves both.** The poller and the backup script send the same bytes to a member in the same state. That member can list the index, leave it out, or not answer with a list. The first tells
+the poller that an unfinished index is ready, the second is this bug, and the third takes the documented list away.

@@ -20,3 +20,11 @@ To go on without that majority could leave no member with every unique index, wh
 **Cost.** If the collection was emptied only after the job began, a member that is away may have a build to finish when it returns, before it can take over for good.
 
 **Tried again, and undone.** Once a leader could [borrow an index](../design/borrowed-indexes.md), a build went on without the index of a paused job. That caused [KB1550](kb1550-no-member-had-every-unique-index.md).
+
+**Why every fix breaks a promise.** In the test, the leader and the dead member have the paused index, and the slow member lacks it. For the later index to commit now, the leader and the slow member must hold it.
+
+- If the slow member first gets the paused index, by building or by copying, a client has undone an operator's pause.
+- If it does not, only the leader has both. The dead member may return with its old disk, the later job may be paused in turn, and the leader's disk may be replaced. The emptied member copies one store, so one
+  index is then on a single member of a healthy set, whose crash stops inserts. Each step is a permitted control or a fault of one member. That is KB1550.
+
+Only merging the indexes of two donors' stores would escape this. They stand at different positions, so that is a build again, which the pause forbids.

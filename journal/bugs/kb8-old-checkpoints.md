@@ -23,4 +23,8 @@ One member, with `--cache-mb 1024` on a disk capped at 4 MiB/s, built an index b
 **Not fixed.** At 1.5 MB/s the log and the flushes alone take three quarters of that disk, and a flush still takes over 10 s at times. So does a
 checkpoint that needs one: `tests/known/test_jobs.py`. The job waits meanwhile, so a crash still costs at most two rounds.
 
+**Why no bound holds on every disk.** A merge and a drain produce tables, so their progress is durable only once a table is. If the disk takes over 10 s to finish one, as in the known test, no checkpoint
+that holds new work can be younger. A member could write the same checkpoint again to make its age look small, but that saves nothing. On a saturated disk, a flush could be made to end sooner only by holding back
+the log, and so the requests, which a job may not do. The early flush above was the attempt to do without that, and it missed the goal.
+
 **Cost.** A member that has copied a store begins its jobs later. On a slow disk a job brings smaller tables, and so more compaction.
