@@ -9,8 +9,8 @@
 | Stage the users in documents, and switch with a last entry | That entry is a new kind too, and staged users need cleaning up |
 | A new kind of change, `SetUsers` | Chosen. It needs a new set version |
 
-The store version rises with it, so 0.6.0 refuses a directory that 0.6.1 has opened, as the manual says it does. A member without a vote that still runs 0.6.0 gets no entries
-once the voters are upgraded.
+The store version rises with it, so 0.6.0 refuses a directory that 0.6.1 has opened, as the manual says it does. A member without a vote that still runs 0.6.0 holds the version
+back only while the leader hears it (KB1644). Otherwise it gets no entries until it is upgraded.
 
 Two other fixes only add a field that an older member may ignore, and so wait for no version: a drop keeps a reserved name (KB1373), and a rename leaves failed jobs behind
 (KB1361). An entry without the field replays as it always did.

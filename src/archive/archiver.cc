@@ -222,12 +222,19 @@ class Archiver {
 
   void KeepBases() {
     bool sees_all = true;  // Otherwise the base that is left out may be the one to keep.
+    bool has_damage = false;
     const Contents contents = folder_.Scan([&](const Error& error) {
       LogWarning("{}", error.what());
+      has_damage = true;
       sees_all &= !IsUnreadable(error);
     });
     // Pruning comes first, since the new base may need its room.
     const Contents::Expired expired = contents.ExpiredAfter(options_.keep.count());
+    // A damaged base has expired only once a sound one reaches back far enough without it.
+    if (has_damage &&
+        (contents.bases().empty() || expired.before_ms < contents.bases()[0].time_ms)) {
+      sees_all = false;
+    }
     if (sees_all && folder_.Remove(expired)) folder_.RemoveUnusedFiles();
     if (needs_base_ || IsBaseDue(contents)) {
       try {

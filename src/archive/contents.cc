@@ -74,6 +74,10 @@ std::vector<Range> Contents::Gaps() const {
   std::vector<Range> gaps;
   const std::vector<Range> ranges = Ranges();
   if (ranges.empty()) return gaps;
+  if (const Range first{bases_.front().time_ms + 1, ranges.front().earliest_ms - 1};
+      first.earliest_ms <= first.latest_ms) {
+    gaps.push_back(first);
+  }
   for (size_t i = 1; i < ranges.size(); ++i) {
     gaps.push_back({ranges[i - 1].latest_ms + 1, ranges[i].earliest_ms - 1});
   }

@@ -153,6 +153,8 @@ Contents Folder::Scan(const OnDamage& on_damage) const {
                         checksum});
     }
   }
+  // The log of a base that was pruned meanwhile is not missing.
+  std::erase_if(bases, [&](const Base& base) { return InodeOf(root_ / kBases / base.name) == 0; });
   return {std::move(bases), std::move(slices)};
 }
 

@@ -217,9 +217,13 @@ void Leader::RaiseSetVersion() {
   int common = node_.options.set_version;
   if (current.set_version >= common || !MayChangeMembership()) return;
   for (const Peer& peer : peers_) {
-    // One without a vote holds up no upgrade. It gets no entries until it has followed.
+    // One without a vote holds up no upgrade if it is away, or gets no entries as it is.
     const ConfigMember* member = current.Find(peer.id());
-    if (member != nullptr && member->voting == VotingRole::kLearner) continue;
+    const bool is_away =
+        !peer.live() && node_.now > elected_at_ + 2 * node_.limits().election_ticks;
+    const bool is_left_behind = peer.profile().set_version != 0 && !peer.ReadsSetVersion();
+    if (member != nullptr && member->voting == VotingRole::kLearner && (is_away || is_left_behind))
+      continue;
     common = std::min(common, peer.profile().set_version);
   }
   common = std::max(common, kSetVersion6);  // A member that reads less is refused.

@@ -6,6 +6,7 @@ import statistics
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 
 import pytest
@@ -78,6 +79,29 @@ def test_an_archiver_prunes_nothing_while_a_manifest_is_unreadable(make_set, tmp
         assert oldest.exists()
     finally:
         archive.kill()
+
+
+def test_an_oldest_base_whose_manifest_is_damaged_stays_until_its_time(make_set, tmp_path):
+    """KB1646"""
+    members = make_set(2)
+    with Archive(tmp_path / "archive", members.uri, "--base-hours", str(1 / 3600)) as archive:
+        wait_until(lambda: len(archive.files("bases")) > 1, "a later base")
+        archive.reach()
+    members.followers()[0].kill()  # So that the archive's latest time stands still.
+    wait_until(lambda: not members.running()[0].hello().get("primary"), "no leader")
+    oldest, second, *_ = archive.files("bases")
+    status, good = archive.status(), oldest.read_bytes()
+    oldest.write_bytes(good[:-1] + b"?")
+    middle = sum(int(each.name.partition("-")[0], 16) for each in (oldest, second)) / 2000
+    kept = datetime.fromisoformat(status["latest"]).timestamp() - middle
+    archive.flags = ["--keep-hours", str(kept / 3600)]
+    archive.start()
+    wait_until(lambda: archive.log().count("is damaged") > 1, "the upkeep")
+    archive.process.terminate()
+    archive.process.wait()
+    assert "damaged" in str(archive.status("verify")["problems"])
+    oldest.write_bytes(good)
+    assert archive.status() == status
 
 
 def test_a_restore_takes_an_older_base_for_an_unreadable_one(make_set, tmp_path):

@@ -4,13 +4,16 @@ import functools
 import itertools
 import os
 import random
+import time
 
 import pytest
 from archive_tools import Archive
 from hammer import Hammer
 from harness import BINARY, underway, wait_until
 from job_tools import BY_FIRM, BY_SERIAL, BY_TAG, Invoices, make_leader
+from pymongo.errors import OperationFailure
 from replica_tools import SHORT_RETENTION, outrun_retention
+from replication.test_placement import place
 from transaction_tools import RawTransaction, insert
 
 NO_SUCH_TRANSACTION = 251
@@ -205,6 +208,32 @@ def test_a_member_of_0_6_0_applies_the_users_that_a_newer_leader_restores(make_s
         members.wait_until_caught_up()
         for each in members.members:
             assert {user["user"] for user in each.client.admin.system.users.find()} == names
+
+
+@pytest.mark.timed
+def test_an_old_member_without_a_vote_holds_the_set_version_until_it_is_away(
+    make_set, release_0_6_0
+):
+    """KB1644"""
+    members = start_older_set(make_set, release_0_6_0, 3)
+    *voters, remote = members.members
+    wait_until(lambda: place(members, {remote: {"votes": 0, "priority": 0}}))
+    for member in voters:
+        member.stop()
+        start_with(member, BINARY)
+    shop = members.client.shop
+    shop.c.insert_one({})
+
+    def needs_version_8():
+        return shop.c.aggregate([{"$merge": "t"}], comment="runAsJob")
+
+    for _ in range(4):  # A leader would raise the version within a tick.
+        members.new_client(w=3).shop.c.insert_one({})
+        with pytest.raises(OperationFailure):
+            needs_version_8()
+        time.sleep(0.5)
+    remote.kill()
+    wait_until(needs_version_8, "the set version to rise")
 
 
 def test_what_an_older_member_could_not_apply_waits_for_its_upgrade(make_set, older):

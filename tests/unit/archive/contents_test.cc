@@ -52,6 +52,11 @@ TEST(ContentsTest, AMissingSliceIsAGapUntilTheNextBase) {
   for (const int64_t time : {1001, 3000, 7001, 9000}) EXPECT_EQ(contents.BasesFor(time).size(), 1);
 }
 
+TEST(ContentsTest, SoIsTheFirstSlice) {
+  const Contents contents({BaseAt(1), BaseAt(7)}, {SliceOf(3, 9)});
+  EXPECT_THAT(contents.Gaps(), ElementsAre(Range{1001, 7000}));
+}
+
 TEST(ContentsTest, WhatAForceUndidStaysApartFromWhatTookItsPlace) {
   Base forced = BaseAt(4, 2);
   Slice after_force = SliceOf(4, 20, 2);
