@@ -6,6 +6,6 @@
 
 **Cause.** The member interrupts old queries on a full disk, but a job outlives its call, and its pipeline never asked whether its snapshot was in the way.
 
-**Fix.** After 9 s in the way, the job fails with error 14031, before it has changed its target. Running the pipeline afresh was rejected, since it could do so for ever.
+**Fix.** It is among the searches of [KB1657](kb1657-searching-write-kept-its-snapshot.md). The job fails with error 14031, before it has changed its target. Running the pipeline afresh was rejected, since it could do so for ever.
 
-**Test.** `test_a_merge_in_a_long_group_gives_up_its_snapshot_on_a_full_disk`. The first script still reports the inserts that are refused in those 9 s: 16 of 80, where it was 66.
+**Test.** `test_a_write_that_has_changed_nothing_fails`. Inserts are still refused for the seconds before the job is ended.

@@ -95,6 +95,8 @@ class Operation {
   Deadline deadline() const { return deadline_; }
   void set_deadline(Deadline deadline) { deadline_ = deadline; }
   void Kill() { killed_.store(true, std::memory_order_relaxed); }
+  // For work that begins afresh after a Kill.
+  void Revive() { killed_ = false; }
   bool killed() const { return killed_.load(std::memory_order_relaxed); }
 
  private:

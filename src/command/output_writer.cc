@@ -7,8 +7,10 @@
 #include "base/set_version.h"
 #include "catalog/unfinished_output.h"
 #include "command/users.h"
+#include "command/writes.h"
 #include "job/engine.h"
 #include "member/member.h"
+#include "replica/space.h"
 #include "write/blocks.h"
 #include "write/merge_rule.h"
 #include "write/transactions.h"
@@ -17,6 +19,7 @@ namespace underway::command {
 namespace {
 
 constexpr std::chrono::milliseconds kPoll{20};
+constexpr int kSecondsWithoutRoom = 10;
 
 void Check(const write::Outcome& outcome) {
   if (outcome.overloaded) throw OverloadError("too many writes or transactions are under way");
@@ -25,6 +28,26 @@ void Check(const write::Outcome& outcome) {
   if (!outcome.results.empty() && outcome.results.back().error)
     throw Error(*outcome.results.back().error);
 }
+
+// A build waits for room without end. A $out must not, since it has one of a few threads.
+struct RoomCheck {
+  void operator()() {
+    if (Clock::now() < next) return;
+    next = Clock::now() + std::chrono::seconds(1);
+    const auto lacks_room = [this](const bson::Document& listed) {
+      const bson::Value note = listed["note"];
+      return bson::ExactInteger(listed["id"]) == static_cast<int64_t>(job) &&
+             note.is(bson::Type::kString) && note.AsString().starts_with("waiting for disk space");
+    };
+    seconds = std::ranges::any_of(jobs.List(/*all=*/false), lacks_room) ? seconds + 1 : 0;
+    if (seconds > kSecondsWithoutRoom) throw replica::NearlyFull("$out cannot build its indexes");
+  }
+
+  const job::Engine& jobs;
+  catalog::JobId job;
+  Deadline next = Clock::now();
+  int seconds = 0;
+};
 
 void CheckAllowed(const catalog::Catalog& catalog, const catalog::Change& change,
                   const write::Caller* caller) {
@@ -52,7 +75,8 @@ OutputWriter::OutputWriter(Call& call)
                    .takes_locks = false} {}
 
 template <class T, class Start>
-T OutputWriter::Await(const Start& start, std::shared_ptr<const void> borrowed) {
+T OutputWriter::Await(const Start& start, std::shared_ptr<const void> borrowed,
+                      const std::function<void()>& meanwhile) {
   op_.Check();
   if (member_.replica().WritableTerm() != term_) throw NotPrimaryError();
   const auto promise = std::make_shared<std::promise<T>>();
@@ -61,8 +85,13 @@ T OutputWriter::Await(const Start& start, std::shared_ptr<const void> borrowed) 
   start([promise, writing = writing_, turn = turn_.lock(),
          borrowed = std::move(borrowed)](T result) { promise->set_value(std::move(result)); });
   while (outcome.wait_for(kPoll) != std::future_status::ready) {
-    if (op_.killed()) writing_->Kill();
-    op_.Check();
+    try {
+      op_.Check();
+      if (meanwhile) meanwhile();
+    } catch (const Error&) {
+      writing_->Kill();
+      throw;
+    }
   }
   return outcome.get();
 }
@@ -79,8 +108,9 @@ catalog::Applied OutputWriter::Change(const catalog::Change& change,
     CheckAllowed(catalog, change, caller.get());
     if (precondition) precondition(catalog);
   };
-  auto outcome = Await<write::ChangeOutcome>(
-      [&](const auto& done) { member_.writer().Change(change, done, check); });
+  auto outcome = Await<write::ChangeOutcome>([&](const auto& done) {
+    member_.writer().Change(change, done, WhileAwaited(writing_, check));
+  });
   if (outcome.error) throw Error(*outcome.error);
   return std::move(outcome.applied);
 }
@@ -120,8 +150,11 @@ std::string OutputWriter::CreateUnfinished(const catalog::CreateCollection& like
 
 void OutputWriter::AwaitIndexes(const std::string& ns, const catalog::Applied& build) {
   for (const auto& job : build.index_names) {
-    const auto error = Await<std::optional<Error>>(
-        [&](const auto& done) { member_.jobs().AwaitLive(job.first, ns, job.second, done); });
+    const auto start = [&](const auto& done) {
+      member_.jobs().AwaitLive(job.first, ns, job.second, done);
+    };
+    const auto error =
+        Await<std::optional<Error>>(start, nullptr, RoomCheck{member_.jobs(), job.first});
     if (error) throw Error(*error);
   }
 }

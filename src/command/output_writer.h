@@ -51,7 +51,8 @@ class OutputWriter {
 
  private:
   template <class T, class Start>
-  T Await(const Start& start, std::shared_ptr<const void> borrowed = nullptr);
+  T Await(const Start& start, std::shared_ptr<const void> borrowed = nullptr,
+          const std::function<void()>& meanwhile = nullptr);
 
   member::Member& member_;
   Operation& op_;

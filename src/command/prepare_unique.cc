@@ -44,9 +44,20 @@ struct Attempt {
     if (code == kUnsatisfiableCommitQuorum && Clock::now() < give_up) {
       return call.WakeAt(Clock::now() + kRetryInterval, *this);
     }
+    if ((code == Code::kNamespaceNotFound || code == Code::kIndexNotFound) &&
+        Clock::now() < give_up) {
+      const auto now = call.member().store().Current();
+      const store::CollectionView* renamed = now->FindCollection(collection_id);
+      if (renamed != nullptr && renamed->definition().FindIndex(change.index) != nullptr) {
+        Attempt again = *this;
+        again.change.ns = renamed->definition().ns;
+        return again(call);
+      }
+    }
     throw Error(code == Code::kNotWritablePrimary ? deposed : *outcome.error);
   }
 
+  catalog::CollectionId collection_id;  // It may be renamed before the change is logged.
   catalog::SetUniqueness change;
   Error deposed;
   AfterChange next;
@@ -57,8 +68,10 @@ struct Attempt {
 
 void PrepareUnique(Call& call, const catalog::Collection& collection, const catalog::Index& index,
                    const Error& deposed, AfterChange next) {
-  Attempt{
-      {collection.ns, index.id, catalog::Uniqueness::kPrepared}, deposed, std::move(next)}(call);
+  Attempt{collection.id,
+          {collection.ns, index.id, catalog::Uniqueness::kPrepared},
+          deposed,
+          std::move(next)}(call);
 }
 
 }  // namespace underway::command

@@ -8,6 +8,7 @@
 #include "command/call.h"
 #include "command/service.h"
 #include "member/member.h"
+#include "write/searches.h"
 #include "write/transactions.h"
 #include "write/writer.h"
 
@@ -19,9 +20,10 @@ constexpr size_t kIdlePinsAt = 2;
 constexpr size_t kAllPinsAt = 6;
 constexpr size_t kCursorsAt = 9;
 
-// A `$merge` that runs as a job outlives its call, and gives up its snapshot by itself.
+// A `$merge` that runs as a job outlives its call, and is among the searches.
 bool KeepsSnapshot(const Call& call) {
-  constexpr std::string_view kQueries[] = {"aggregate", "count", "distinct", "explain", "find"};
+  constexpr std::string_view kQueries[] = {"aggregate", "count", "dbHash",  "distinct",
+                                           "explain",   "find",  "validate"};
   const bson::Value comment = call.request().body["comment"];
   return std::ranges::count(kQueries, call.request().command->name) > 0 &&
          !(comment.is(bson::Type::kString) && comment.AsString() == write::kRunAsJob);
@@ -41,8 +43,10 @@ void SnapshotRelief::Tick() {
   urgency_ = std::min(urgency_ + 1, kCursorsAt);
   if (urgency_ < kIdlePinsAt) return;
   const std::chrono::seconds idle(urgency_ < kAllPinsAt ? 1 << (kAllPinsAt - urgency_) : 0);
-  const size_t pins = service_.member().applier().pins().DropIdle(
-      idle, [&](const store::Snapshot& snapshot) { return store.WantsClosed(snapshot, kFull); });
+  const auto is_in_the_way = [&](const store::Snapshot& snapshot) {
+    return store.WantsClosed(snapshot, kFull);
+  };
+  const size_t pins = service_.member().applier().pins().DropIdle(idle, is_in_the_way);
   // A young cursor will soon end by itself.
   const size_t cursors =
       urgency_ < kCursorsAt ? 0 : service_.cursors().CloseOlderHalf(positions_.front());
@@ -51,10 +55,12 @@ void SnapshotRelief::Tick() {
   if (urgency_ == kCursorsAt && pins + cursors == 0) {
     others = service_.member().writer().transactions().AbortOlder(young);
     if (others == 0) others = InterruptOldestRead(young);
+    if (others == 0 && service_.member().writer().searches().EndOldest(young, is_in_the_way))
+      others = 1;
   }
   if (pins + cursors + others == 0) return;
   LogWarning(
-      "the disk is nearly full, so {} snapshots and {} cursors, transactions or reads that kept "
+      "the disk is nearly full, so {} snapshots and {} cursors, transactions or requests that kept "
       "old data were ended",
       pins, cursors + others);
 }

@@ -38,6 +38,10 @@ void MergeRun::Prepare(const StatementProgress& progress) {
       rule_.emplace(definition_.merge, progress.ns, definition_.Variables());
   } else {
     if (!saving_) {
+      // An earlier run's chunks go first, or this run's snapshot would keep them on the disk.
+      if (progress.merge->first_chunk != progress.merge->end_chunk) return;
+      if (services_.store.Current()->position() < cleared_at_)
+        throw Wait{0, "waiting for the results of its earlier run to go"};
       saving_.emplace(services_, definition_);
       fails_at_ = kNoDeadline;
     }
@@ -69,16 +73,21 @@ void MergeRun::AwaitRoom() {
 }
 
 void MergeRun::Stage(Draft& draft, StatementProgress& next, size_t count, size_t weight) {
-  next.merge->is_saved ? Merge(draft, next, count, weight) : Save(draft, next);
+  if (next.merge->is_saved) return Merge(draft, next, count, weight);
+  if (saving_) return Save(draft, next);
+  ForgetChunks(draft, next, next.merge->end_chunk);
+  next.total = 0;
 }
 
-void MergeRun::NoteLogged(size_t bytes) {
+void MergeRun::NoteLogged(size_t bytes, Position position) {
   recent_bytes_ += bytes;
-  if (!saving_) return;
+  if (!saving_) {
+    cleared_at_ = position;
+    return;
+  }
   if (!saving_->chunk || saving_->chunk->is_last) return saving_.reset();
   saving_->chunk.reset();
   saving_->saved_bytes += bytes;
-  saving_->is_first = false;
 }
 
 void MergeRun::Save(Draft& draft, StatementProgress& next) const {
@@ -86,14 +95,9 @@ void MergeRun::Save(Draft& draft, StatementProgress& next) const {
   std::optional<Error> refusal = services_.RefusalOf(Verb::kInsert);
   if (!refusal) refusal = services_.Admit({.bytes = 2 * chunk.results.size(), .grows = true});
   if (refusal) throw Error(*refusal);
-  MergeProgress& merge = *next.merge;
-  if (saving_->is_first) {  // An earlier run of the pipeline read another snapshot.
-    ForgetChunks(draft, next, merge.end_chunk);
-    next.total = 0;
-  }
   if (chunk.count != 0) StageChunk(draft, next, chunk.results);
   next.total += chunk.count;
-  merge.is_saved = chunk.is_last;
+  next.merge->is_saved = chunk.is_last;
 }
 
 void MergeRun::Merge(Draft& draft, StatementProgress& next, size_t count, size_t weight) {

@@ -26,11 +26,11 @@ class MergeRun {
 
   // Throws Wait unless the next entry has its results, and room on the disks.
   void Prepare(const StatementProgress& progress);
-  // Saves a chunk, or merges results up to a count and a weight. If it throws, `next` still agrees
-  // with `draft`.
+  // Forgets an earlier run, saves a chunk, or merges results up to a count and a weight. If it
+  // throws, `next` still agrees with `draft`.
   void Stage(Draft& draft, StatementProgress& next, size_t count, size_t weight);
   // The draft of the last Stage was accepted.
-  void NoteLogged(size_t bytes);
+  void NoteLogged(size_t bytes, Position position);
   // Frees its snapshot. A pipeline that has not ended must then run afresh.
   void Drop() { saving_.reset(); }
 
@@ -42,7 +42,6 @@ class MergeRun {
     PipelineReader reader;
     std::optional<PipelineReader::Chunk> chunk;  // The next one.
     uint64_t saved_bytes = 0;
-    bool is_first = true;
   };
 
   void AwaitRoom();
@@ -54,6 +53,7 @@ class MergeRun {
   const StatementDefinition& definition_;
   std::optional<MergeRule> rule_;
   std::optional<Saving> saving_;
+  Position cleared_at_ = 0;       // The pipeline's snapshot must not be older.
   std::optional<uint32_t> held_;  // The number of `chunk_`.
   std::string chunk_;
   uint64_t recent_bytes_ = 0;  // Logged in the second that ends at `recent_until_`.

@@ -15,8 +15,6 @@ namespace {
 // With this much ready, the pipeline gives up its thread.
 constexpr size_t kAheadBytes = 2 << 20;
 constexpr auto kMoment = std::chrono::milliseconds(2);
-// How long it may keep dead data on a nearly full disk. Other snapshots end first.
-constexpr auto kLongestInTheWay = std::chrono::seconds(9);
 
 std::optional<catalog::CollectionId> IdOf(const catalog::Catalog& catalog, std::string_view ns) {
   if (const catalog::Collection* collection = catalog.Find(ns)) return collection->id;
@@ -39,7 +37,7 @@ struct PipelineReader::State {
 
   void Run();
   Chunk Read();
-  void CheckSnapshot();
+  void FailWith(const Error& failure);
 
   Services& services;
   const StatementDefinition definition;
@@ -51,9 +49,9 @@ struct PipelineReader::State {
   std::deque<Chunk> ready;
   size_t ready_bytes = 0;
   std::optional<Error> error;
-  std::weak_ptr<const store::Snapshot> read_at;
-  Deadline yields_at = kNoDeadline;
   bool is_idle = true;  // Run has more to do, and is neither queued nor running.
+
+  std::optional<Searches::Listing> listing;  // Of `results`. Last, since it can call FailWith.
 };
 
 PipelineReader::Chunk PipelineReader::State::Read() {
@@ -68,8 +66,10 @@ PipelineReader::Chunk PipelineReader::State::Read() {
         Fail(Code::kQueryPlanKilled, "{} was dropped or renamed before the $merge had read it", ns);
     }
     results = aggregate::Open(snapshot, definition.merge.from, definition.merge.stages, options);
-    const std::lock_guard lock(mutex);
-    read_at = snapshot;
+    // To run afresh might meet the same trouble for ever.
+    listing.emplace(services.searches, snapshot, [this] {
+      FailWith(replica::NearlyFull("the $merge cannot keep its snapshot"));
+    });
   }
   Chunk chunk;
   while (chunk.results.size() < Pacer::kShortEntry) {
@@ -77,6 +77,7 @@ PipelineReader::Chunk PipelineReader::State::Read() {
     if (!result) {
       chunk.is_last = true;
       results.reset();
+      listing.reset();
       break;
     }
     chunk.results += result->bytes();
@@ -85,26 +86,17 @@ PipelineReader::Chunk PipelineReader::State::Read() {
   return chunk;
 }
 
-// To run afresh would meet the same trouble, for ever.
-void PipelineReader::State::CheckSnapshot() {
-  const auto snapshot = read_at.lock();
-  if (!snapshot || !services.store.WantsClosed(*snapshot, runtime::Pressure::kFull)) {
-    yields_at = kNoDeadline;
-    return;
-  }
-  yields_at = std::min(yields_at, Clock::now() + kLongestInTheWay);
-  if (Clock::now() > yields_at) throw replica::NearlyFull("the $merge cannot keep its snapshot");
+void PipelineReader::State::FailWith(const Error& failure) {
+  const std::lock_guard lock(mutex);
+  if (!error) error = failure;
+  operation.Kill();
+  changed.notify_one();
 }
 
 void PipelineReader::State::Run() {
   operation.MarkRefusable();
   operation.SetInline(false);
   const Operation::Scope scope(operation);
-  const auto fail = [this](const Error& failure) {
-    const std::lock_guard lock(mutex);
-    error = failure;
-    changed.notify_one();
-  };
   try {
     for (;;) {
       Chunk chunk = Read();
@@ -116,9 +108,9 @@ void PipelineReader::State::Run() {
       if (is_idle) return;
     }
   } catch (const Error& failure) {
-    fail(failure);
+    FailWith(failure);
   } catch (const std::exception& unexpected) {
-    fail({Code::kInternalError, unexpected.what()});
+    FailWith({Code::kInternalError, unexpected.what()});
   }
 }
 
@@ -130,7 +122,6 @@ PipelineReader::~PipelineReader() { state_->operation.Kill(); }
 std::optional<PipelineReader::Chunk> PipelineReader::Take() {
   State& state = *state_;
   std::unique_lock lock(state.mutex);
-  state.CheckSnapshot();
   if (state.is_idle && state.ready_bytes < kAheadBytes / 2) {
     state.is_idle = false;
     lock.unlock();

@@ -117,6 +117,7 @@ bool Selection::Refresh(bool lock) {
 
 void Selection::FollowInBackground() {
   if (follower_.joinable()) return;
+  if (!listing_) listing_.emplace(services_.searches, planned_at_, [this] { operation_.Kill(); });
   follower_ = std::jthread([this](const std::stop_token& stop) {
     NameThread("write-follow");
     const Operation::Scope scope(following_);

@@ -32,6 +32,7 @@
 #include "write/feed.h"
 #include "write/permit.h"
 #include "write/piece_writer.h"
+#include "write/searches.h"
 
 namespace underway::write {
 
@@ -181,6 +182,7 @@ class Selection {
   size_t caught_up_ = 0;  // Changes looked at in that time.
   int64_t gained_ = 0;    // What they have added to the number of a multi statement's matches.
 
+  std::optional<Searches::Listing> listing_;  // Once it has proved long.
   Feed feed_;  // It ends first, so that no writer waits while the matches are freed.
   Operation following_;
   std::jthread follower_;

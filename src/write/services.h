@@ -12,6 +12,7 @@
 #include "write/options.h"
 #include "write/pacer.h"
 #include "write/pinner.h"
+#include "write/searches.h"
 #include "write/sequencer.h"
 #include "write/statement_jobs.h"
 #include "write/statement_turns.h"
@@ -46,6 +47,7 @@ struct Services {
   replica::Replica& replica;
   Pool& pool;
   const Options options;
+  Searches searches;
   Sequencer sequencer{store, replica, options};
   DefinitionHolds definition_holds;
   ChangeQueue changes{*this};

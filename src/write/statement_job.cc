@@ -119,6 +119,8 @@ void StatementJob::End(const std::optional<Error>& error, const StatementProgres
 }
 
 void StatementJob::Run() {
+  // Before the term is checked, so that no Interrupt is lost.
+  if (const std::lock_guard lock(mutex_); !stop_) operation_.Revive();
   if (services_.replica.WritableTerm() != term_) return End(NotPrimaryError(), progress_, 0);
   try {
     operation_.SetInline(false);
@@ -176,6 +178,7 @@ std::string StatementJob::note() {
 }
 
 void StatementJob::DropPlan() {
+  listing_.reset();
   plan_.reset();
   planned_at_.reset();
   if (merge_) merge_->Drop();
@@ -261,7 +264,7 @@ void StatementJob::Step() {
   if (next.id == 0 && next.finished_ms) {
     progress_ = std::move(next);
   } else if (Log(draft, std::move(next))) {
-    if (merge_) merge_->NoteLogged(logged_bytes);
+    if (merge_) merge_->NoteLogged(logged_bytes, position_);
     if (visited == 0) return;
     if (walk_) walk_->Advance(visited);
     if (const int64_t rate = progress_.docs_per_second; rate > 0) {
@@ -330,6 +333,7 @@ void StatementJob::Plan() {
   unvisited_spec_ = Within(progress_.range);
   unvisited_ = filter::Filter::ParseGuarded(unvisited_spec_, statement_.filter, variables);
   const std::shared_ptr<const store::Snapshot> snapshot = services_.store.Current();
+  listing_.emplace(services_.searches, snapshot, [this] { operation_.Kill(); });
   const std::string_view ns = Find(*snapshot, progress_.collection).ns;
   query::Query query{.filter = &unvisited_,
                      .hint = statement_.hint,

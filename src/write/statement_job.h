@@ -19,6 +19,7 @@
 #include "write/action.h"
 #include "write/merge_run.h"
 #include "write/merge_turns.h"
+#include "write/searches.h"
 #include "write/statement_record.h"
 
 namespace underway::write {
@@ -98,6 +99,7 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
   filter::Filter unvisited_;  // The statement's filter, among the documents still to visit.
   std::shared_ptr<const store::Snapshot> planned_at_;
   std::unique_ptr<query::Plan> plan_;
+  std::optional<Searches::Listing> listing_;  // If that ends the plan, the job tries again.
   Clock::time_point keeps_plan_until_;
   bool avoids_sort_ = false;  // One has found no room on the disk.
   std::optional<effect::IdWalk> walk_;

@@ -117,6 +117,7 @@ void Writer::NoteSmallRequest(Clock::time_point now) { services_->small_requests
 
 StatementJobs& Writer::statement_jobs() { return services_->statement_jobs; }
 
+Searches& Writer::searches() { return services_->searches; }
 StatementTurns& Writer::statement_turns() { return services_->statement_turns; }
 
 Transactions& Writer::transactions() { return services_->transactions; }

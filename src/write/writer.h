@@ -29,6 +29,7 @@ struct Services;
 class Draft;
 class Execution;
 class Pinner;
+class Searches;
 class Transactions;
 
 struct ChangeOutcome {
@@ -68,6 +69,7 @@ class Writer {
 
   StatementJobs& statement_jobs();
   StatementTurns& statement_turns();
+  Searches& searches();
   Transactions& transactions();
   // Counts writes that wait elsewhere before they come here, as part of the backlog.
   void AddWaiting(int writes);

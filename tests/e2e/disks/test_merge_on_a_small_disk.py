@@ -1,12 +1,12 @@
-"""A $merge that runs as a job leaves room for other writes."""
+"""`$out` and a `$merge` job end on a small disk, and leave room for other writes."""
 
-import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until
+from job_tools import Job
 from own_disk import OUT_OF_DISK_SPACE, own_disk, refuses_inserts
-from pymongo.errors import OperationFailure
+from refusals import refused
 from statement_tools import AS_JOB
 
 
@@ -23,31 +23,37 @@ def test_a_merge_that_is_too_large_fails_before_other_inserts_do(make_set):
         assert shop.t.count_documents({}) == 0
 
 
-def test_a_merge_in_a_long_group_gives_up_its_snapshot_on_a_full_disk(make_set):
-    """KB1656"""
+def test_an_out_fails_if_its_indexes_find_no_room(make_set):
+    """KB1662"""
     members = make_set(1, start=False)
-    with own_disk(members.members[0], 400), ThreadPoolExecutor(1) as pool:
+    with own_disk(members.members[0], 200):
         shop = members.start().client.shop
-        shop.c.insert_many({"_id": i} for i in range(50_000))
-        shop.scans.insert_many({"page": os.urandom(1 << 20)} for _ in range(80))
-        numbers = {"$range": [0, {"$add": [200_000, "$_id"]}]}
-        stages = [{"$group": {"_id": 0, "n": {"$sum": {"$sum": numbers}}}}, {"$merge": "t"}]
-        merge = pool.submit(shop.c.aggregate, stages, **AS_JOB)
+        shop.t.create_index("n")
+        shop.t.insert_one({"_id": "old"})
+        shop.c.insert_many({"n": n} for n in range(5000))
+        with refused(OUT_OF_DISK_SPACE):
+            shop.c.aggregate([{"$out": "t"}], maxTimeMS=100_000)
+        assert list(shop.t.find()) == [{"_id": "old"}]
+        wait_until(lambda: sorted(shop.list_collection_names()) == ["c", "t"], "the clean-up")
 
-        def ends_as_the_disk_fills():
-            with contextlib.suppress(OperationFailure):
-                shop.more.insert_many({"page": os.urandom(1 << 20)} for _ in range(4))
-            return merge.done()
 
+def test_a_merge_forgets_its_old_results_before_it_reads_again(make_set):
+    """KB1661: its new snapshot would keep them."""
+    members = make_set(1)
+    member, shop = members.members[0], members.client.shop
+    shop.c.insert_many({"_id": n, "scan": os.urandom(10_000)} for n in range(500))
+    shop.c.insert_many({"_id": n} for n in range(500, 50_000))
+    slow = {"$lt": [{"$sum": {"$range": [0, {"$add": [200_000, "$_id"]}]}}, 0]}
+    stages = [{"$match": {"$expr": {"$or": ["$scan", slow]}}}, {"$merge": "t"}]
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(shop.c.aggregate, stages, **AS_JOB)
         try:
-            wait_until(members.members[0].jobs, "the job")
-            shop.scans.delete_many({})
-            wait_until(ends_as_the_disk_fills, "the end of the job")
+            [listed] = wait_until(member.jobs, "the job")
+            wait_until(lambda: member.jobs()[0]["docsTotal"] > 0, "saved results")
+            job = Job(members, listed["id"])
+            job.control("pause")
+            shop.c.update_many({"_id": {"$lt": 500}}, {"$unset": {"scan": 1}})
+            job.control("resume")
+            wait_until(lambda: member.jobs()[0]["docsTotal"] == 0, "the old results to go")
         finally:
-            if not merge.done():
-                members.client.admin.command(
-                    "controlJob", members.members[0].jobs()[0]["id"], action="abort"
-                )
-        assert merge.exception().code == OUT_OF_DISK_SPACE
-        assert shop.t.count_documents({}) == 0
-        wait_until(lambda: not refuses_inserts(shop.other), "room")
+            member.kill()

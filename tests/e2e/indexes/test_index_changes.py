@@ -275,3 +275,23 @@ def test_prepare_unique_survives_a_rename(shared_set, db):
     asked.result()
     with pytest.raises(DuplicateKeyError):
         db.c.insert_one({"n": 1})
+
+
+def test_prepare_unique_follows_renames_as_its_build_ends(shared_set, db):
+    """KB1612"""
+    index = {"key": {"n": 1}, "name": "n", "prepareUnique": True}
+    for _ in range(8):
+        db.c0.insert_many({"n": n} for n in range(3000))
+        with ThreadPoolExecutor() as pool:
+            asked = pool.submit(db.command, "createIndexes", "c0", indexes=[index], docsPerSecond=1)
+            [job] = wait_until(shared_set.leader().jobs, "the build")
+            lifted = pool.submit(Job(shared_set, job["id"]).limit, 0)
+            renames = 0
+            while not asked.done() and renames < 300:
+                db[f"c{renames}"].rename(f"c{renames + 1}")
+                renames += 1
+        lifted.result()
+        asked.result()
+        with pytest.raises(DuplicateKeyError):
+            db[f"c{renames}"].insert_one({"n": 1})
+        db[f"c{renames}"].drop()
