@@ -40,3 +40,4 @@ The two extra views of an earlier mirror load were right: MongoDB's leader had f
 | `55ac4256` | `test_the_only_member_loses_nothing[ENOSPC]`, under ASan | [KB1601](../bugs/kb1601-manifest-deleted-after-a-failure.md), in the product |
 | `55ac4256` | `test_an_old_directory_answers_the_same_after_a_plain_crash` | Its runs for two builds cleared each other's crash mark. They now take turns |
 | `df2a2858` | `test_cheap_batches_and_listings_pass_long_reads` hung, under ASan | [KB1670](../bugs/kb1670-large-batch-behind-the-last-long-read.md), in the product |
+| `df2a2858` | `test_a_leader_without_a_quorum_does_not_deny_what_a_successor_could_have_made`, under TSan | At a load of 170 on 32 cores, the first leader was silent for over a second and was replaced during the test's set-up. Nothing was changed |

@@ -275,9 +275,12 @@ std::optional<Origin> Lineage::Find(std::string_view path) const {
   const auto& [name, spec] = stage_;
   const auto [head, rest] = filter::SplitPath(path);
   if (name == "$group") {
-    std::optional<Origin> origin =
-        head == "_id" ? OriginIn(Option(spec, "_id"), rest) : std::nullopt;
-    if (origin && origin->kind == Kind::kSame) origin->kind = Kind::kEqual;
+    const Value id = Option(spec, "_id");
+    std::optional<Origin> origin = head == "_id" ? OriginIn(id, rest) : std::nullopt;
+    // A key of one field has null in place of undefined, so only tests of scalars survive.
+    const bool coerces = id.is(Type::kDocument) && id.AsView().Count() == 1;
+    if (origin && origin->kind == Kind::kSame)
+      origin->kind = coerces ? Kind::kFlattened : Kind::kEqual;
     return origin;
   }
   if (name == "$replaceWith") return OriginIn(spec, path);

@@ -5,8 +5,10 @@ import math
 import random
 from datetime import datetime, timedelta
 
+import bson
 import pytest
 from bson import Regex
+from bson.raw_bson import RawBSONDocument
 from refusals import refused
 
 
@@ -121,3 +123,14 @@ def test_windows_share_their_memory_if_they_may_not_use_the_disk(db):
     assert count(1) == 12
     with refused(292):
         count(120)
+
+
+@pytest.mark.parametrize("condition", [None, {"$in": [None, 1]}, {"$gte": None}])
+def test_a_match_on_a_groups_key_keeps_its_undefined_members(db, condition):
+    """KB1664"""
+    null = bson.encode({"_id": 3, "a": None, "n": 100})
+    undefined = RawBSONDocument(null.replace(b"\x0aa\0", b"\x06a\0"))
+    db.c.insert_many([{"a": None, "n": 1}, {"n": 10}, undefined])
+    group = {"$group": {"_id": {"x": "$a"}, "total": {"$sum": "$n"}}}
+    [found] = db.c.aggregate([group, {"$match": {"_id.x": condition}}])
+    assert found["total"] == 111
