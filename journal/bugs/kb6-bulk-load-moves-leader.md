@@ -38,3 +38,14 @@ compaction threads by the same limits.
 **Test.** `FullLevel0Test.WritesGoOnWhileCompactionsLackRoom`.
 
 **Cost.** On a full disk, level 0 can pass 80 tables, and reads slow down with it.
+
+## While a compaction runs
+
+The stop at 80 tables was kept to bound level 0. But RocksDB's slowing already does that: from 40 tables on it cuts the rate by a fifth with each further one, down to 16 KiB a second. At that rate a
+memtable of 256 MiB takes four hours to fill. So the stop only turned a crawl into a standstill, in which not even a delete, a drop or a job's barrier ended.
+
+**Fix.** Level 0 slows writes, and never stops them.
+
+**Test.** `SlowedWritesTest.StepsAndBarriersEndThoughNoCompactionDoes`. It replaces a test that a barrier waits at 100 tables, which `FullLevel0Test.ABarrierWaitsUntilWritesResume` now shows under a stop that it sets itself.
+
+**Cost.** Barriers can add small tables past 80 while one compaction lasts. A member whose disk is too slow for its load still applies very little, as it must.

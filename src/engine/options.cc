@@ -165,7 +165,7 @@ rocksdb::ColumnFamilyOptions FamilyOptions(const FamilyTraits& traits,
     options.soft_pending_compaction_bytes_limit = 0;
   }
   options.level0_slowdown_writes_trigger = kSlowedAtTables;
-  options.level0_stop_writes_trigger = kStoppedAtTables;
+  options.level0_stop_writes_trigger = kNeverStoppedTables;
   // By default RocksDB rewrites each table once it is 30 days old. No data here depends on age.
   options.ttl = 0;
   options.periodic_compaction_seconds = 0;

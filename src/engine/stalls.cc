@@ -11,7 +11,7 @@ namespace {
 void CountFrom(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, int tables) {
   db.SetOptions(family,
                 {{"level0_slowdown_writes_trigger", std::to_string(tables + kSlowedAtTables)},
-                 {"level0_stop_writes_trigger", std::to_string(tables + kStoppedAtTables)}})
+                 {"level0_stop_writes_trigger", std::to_string(kNeverStoppedTables)}})
       .PermitUncheckedError();
 }
 

@@ -5,9 +5,10 @@
 
 namespace underway::engine {
 
-// In tables of level 0.
+// In tables of level 0. From here on each further table slows writes by a fifth, down to 16 KiB a
+// second. That bounds its growth, so they are never stopped: one compaction can take very long.
 inline constexpr int kSlowedAtTables = 40;
-inline constexpr int kStoppedAtTables = 80;
+inline constexpr int kNeverStoppedTables = 1 << 30;
 inline constexpr int kManyTables = kSlowedAtTables / 2;
 inline constexpr int kNearStallTables = kSlowedAtTables * 3 / 4;
 

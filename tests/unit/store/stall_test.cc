@@ -143,7 +143,7 @@ TEST_F(StoreTest, IngestsAndWritesBothEndOnceAStalledCompactionResumes) {
   std::jthread ingester([&] {
     for (int i = 10; i < 40; ++i) ingest(fmt::format("\3{}", i));
   });
-  // Until level 0 stops the writer. The test holds even if this is too short.
+  // Until the writer stands still. The test holds even if this is too short.
   for (Position seen = 0; seen != store().DurablePosition();) {
     seen = store().DurablePosition();
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
@@ -159,7 +159,7 @@ TEST_F(StoreTest, IngestsAndWritesBothEndOnceAStalledCompactionResumes) {
   EXPECT_EQ(entries, 31);
 }
 
-class StoppedWritesTest : public StoreTest {
+class SlowedWritesTest : public StoreTest {
  protected:
   void SetUp() override {
     db_.reset();
@@ -172,7 +172,7 @@ class StoppedWritesTest : public StoreTest {
   }
 
   // Until `compactions_` is reset.
-  void StopWrites() {
+  void SlowWrites() {
     compactions_.emplace();
     PileUp(100);
     ASSERT_TRUE(store().statistics().writes_slowed);
@@ -194,20 +194,24 @@ class StoppedWritesTest : public StoreTest {
   std::optional<CompactionsHeld> compactions_;
 };
 
-TEST_F(StoppedWritesTest, ABarrierWaitsUntilTheyResume) {
+TEST_F(SlowedWritesTest, StepsAndBarriersEndThoughNoCompactionDoes) {
   Fill(1, 1);
-  StopWrites();
-  auto barrier = std::async(std::launch::async, [&] { store().Barrier(); });
-  EXPECT_EQ(barrier.wait_for(std::chrono::milliseconds(300)), std::future_status::timeout);
+  SlowWrites();
+  auto work = std::async(std::launch::async, [&] {
+    Fill(2, 1);
+    store().Barrier();
+  });
+  EXPECT_EQ(work.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  EXPECT_TRUE(store().statistics().writes_slowed);
   compactions_.reset();
-  barrier.get();
+  work.get();
   EXPECT_EQ(store().DurablePosition(), db_->Current()->position());
-  Fill(2, 1);
+  Fill(3, 1);
 }
 
-TEST_F(StoppedWritesTest, AfterARestartTheyDoNotWaitForTheCompaction) {
+TEST_F(SlowedWritesTest, AfterARestartTheyDoNotWaitForTheCompaction) {
   store().Checkpoint(dir_.path() / "first");  // Only the first one writes.
-  StopWrites();
+  SlowWrites();
   const test::TempDir crashed;
   store().Checkpoint(GenerationPath(crashed.path(), 1));
   WriteMarker(*rocksdb::Env::Default(), crashed.path(), 1);
@@ -221,13 +225,13 @@ TEST_F(StoppedWritesTest, AfterARestartTheyDoNotWaitForTheCompaction) {
   compactions_.reset();
 }
 
-TEST_F(StoppedWritesTest, UpkeepStaysHurriedThoughNoFlushEnds) {
-  StopWrites();
+TEST_F(SlowedWritesTest, UpkeepStaysHurriedThoughNoFlushEnds) {
+  SlowWrites();
   std::this_thread::sleep_for(std::chrono::seconds(11));  // One call of HurryUpkeep lasts ten.
   EXPECT_TRUE(UpkeepIsHurried());
 }
 
-TEST_F(StoppedWritesTest, AHeadStartHoldsUpkeepBackOnlyUntilAStallIsNear) {
+TEST_F(SlowedWritesTest, AHeadStartHoldsUpkeepBackOnlyUntilAStallIsNear) {
   compactions_.emplace();
   while (!UpkeepIsHurried()) PileUp(1);
   const auto head_start = options_.scheduler->GiveHeadStart();
@@ -242,7 +246,9 @@ class FullLevel0Test : public testing::Test {
  protected:
   FullLevel0Test() {
     const std::string path = dir_.path() / "ingested";
-    for (int i = 0; i < engine::kStoppedAtTables + 5; ++i) {
+    // A stop shows more plainly than slowing whether the tables count.
+    CHECK(database_.db().SetOptions(family_, {{"level0_stop_writes_trigger", "80"}}).ok());
+    for (int i = 0; i < 85; ++i) {
       rocksdb::SstFileWriter table({}, {});
       CHECK(table.Open(path).ok() && table.Put("the same key", "").ok() && table.Finish().ok());
       CHECK(database_.db().IngestExternalFile(family_, {path}, {}).ok());
@@ -281,6 +287,15 @@ TEST_F(FullLevel0Test, WritesGoOnWhileCompactionsLackRoom) {
   disk_.SetHook(WritesTable);
   compactions_.reset();
   EXPECT_TRUE(WritesGoOn());
+}
+
+TEST_F(FullLevel0Test, ABarrierWaitsUntilWritesResume) {
+  disk_.SetFull(false);
+  auto flush = std::async(std::launch::async, [&] { database_.FlushIfIdle(UINT64_MAX); });
+  EXPECT_EQ(flush.wait_for(std::chrono::milliseconds(300)), std::future_status::timeout);
+  compactions_.reset();
+  flush.get();
+  EXPECT_FALSE(database_.stopped());
 }
 
 // RocksDB looks while a manual compaction has every table, and not again once that has failed.
