@@ -28,7 +28,7 @@ stopped the member, at each start.
 
 A file system that reports the lack only at a sync has lost the bytes, and the member exited. So did one that could not write a manifest as it opened the store.
 
-**Fix.** Either now starts the program again, as damage does, at most every 2 s. Recovery replays the log, and so brings the lost bytes back. A stop signal is looked for before each try.
+**Fix.** Either now starts the program again, as damage does, at most every 0.4 s. Recovery replays the log, and so brings the lost bytes back. A stop signal is looked for before each try.
 Waiting inside the open was rejected: no signal is handled there, and the port would accept connections that nobody answers.
 
 **Test.** The last three tests of `tests/e2e/disks/test_flush_without_reserve.py`.

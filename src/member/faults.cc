@@ -23,12 +23,13 @@ namespace {
 namespace fs = std::filesystem;
 
 // A fault that comes straight back must not make the process spin.
-constexpr std::chrono::seconds kLeastLifetime{2};
+constexpr std::chrono::milliseconds kLeastLifetime{2000};
+constexpr std::chrono::milliseconds kLeastLifetimeWithoutRoom{400};
 const Clock::time_point kStarted = Clock::now();
 std::atomic<bool> stopping = false;
 
 // Returns only if it fails, or the member is meant to stop.
-void StartAgain() {
+void StartAgain(std::chrono::milliseconds least_lifetime) {
   std::vector<std::string> arguments;
   std::ifstream command_line("/proc/self/cmdline");
   for (std::string each; std::getline(command_line, each, '\0');) arguments.push_back(each);
@@ -38,7 +39,7 @@ void StartAgain() {
   pointers.push_back(nullptr);
   std::error_code error;
   const fs::path binary = fs::read_symlink("/proc/self/exe", error);
-  std::this_thread::sleep_until(kStarted + kLeastLifetime);
+  std::this_thread::sleep_until(kStarted + least_lifetime);
   if (stopping) return;
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   NameThread("restart");  // The program would keep this thread's cores.
@@ -92,7 +93,7 @@ void Halt(const std::exception& fault) {
   if ((IsDamage(fault) || IsLackOfRoom(fault)) && !stopping) {
     LogError("starting again {}: {}",
              IsDamage(fault) ? "to repair damage" : "until the disk has room", fault.what());
-    StartAgain();
+    StartAgain(IsDamage(fault) ? kLeastLifetime : kLeastLifetimeWithoutRoom);
   }
   LogError("stopping: {}. Start this member again once the cause is gone", fault.what());
   _exit(1);

@@ -71,6 +71,8 @@ class FailingCalls:
         self._thread.join()
         self.member.process.kill()
         self.member.wait_for_exit()
+        if "starting again until the disk has room" in self.member.log():
+            self.exits.append(1)  # It has restarted itself.
         assert failure or set(self.exits) == {1}, "the member crashed, or never noticed"
 
 
