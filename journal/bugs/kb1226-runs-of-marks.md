@@ -29,3 +29,6 @@ without finding which of the two was at fault.
 
 **Cost.** Up to four abandoned keys go on at the lowest priority until they end or the member restarts. A delete during a migration or a build starts that job again.
 A delete within a transaction still makes the key, under the request's time limit.
+
+**Still open.** A migration, a rebuild and `validate` make the key again, which takes as long as the insert did. The attempt to make it quickly is under "What failed".
+`tests/known/test_old_runs_of_marks.py` shows it for `validate`.
