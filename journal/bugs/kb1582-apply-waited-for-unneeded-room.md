@@ -6,6 +6,6 @@ A model-run test of the fixes for 0.6.1 found it, and no release has it. **How i
 
 **Fix.** An entry that waits is weighed again, with rests in between.
 
-**What remains.** The leader still counts one copy, so on such a disk that write makes the migration start over. That is listed with KB435.
+The leader now [counts both copies](kb435-switch-restarts-a-waiting-build.md) too.
 
 **Test.** `StepLimitsTest.AnEntryThatWaitsIsWeighedAgain`.

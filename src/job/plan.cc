@@ -303,6 +303,7 @@ class Planner {
       for (const store::Target& target : targets) {
         unfinished.buffered += *collection.FindTarget(target.prefix)->buffered;
       }
+      work.holds_up_switch = !migration && next.has_value();
       uint64_t claim = 0;
       try {
         unfinished.note = Obstacle(collection, work, targets, unfinished, claim);
@@ -451,6 +452,11 @@ class Planner {
       if (unfinished.wants_aside && needed > free) {
         return one_in_place_ ? "waiting for another migration in place" : inputs_.standing.wait;
       }
+    }
+    // Only the switch would make room, and that would start it again.
+    if (needed > free && unfinished.begun && work.holds_up_switch &&
+        BytesToCome(collection, work, targets, *inputs_.sizes) < inputs_.room.before_switch_bytes) {
+      return {};
     }
     if (needed > free) {
       unfinished.stalled = true;

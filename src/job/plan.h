@@ -40,6 +40,7 @@ struct Work {
   catalog::JobId job = 0;
   std::vector<store::Prefix> discarded;  // One of the next copy stands for all of it.
   Way way = Way::kBeside;
+  bool holds_up_switch = false;  // A build, whose work a migration's switch would lose.
 
   bool operator==(const Work&) const = default;
 };
@@ -75,12 +76,14 @@ struct DiskRoom {
   static DiskRoom Of(const runtime::DiskLedger& ledger) {
     return {
         .bytes = ledger.RoomAtBest(runtime::Claim::kJobs),
+        .before_switch_bytes = ledger.RoomBeforeSwitch(/*at_best=*/true),
         .in_place_bytes = ledger.RoomInPlace(/*at_best=*/true),
         .keeps_begun = ledger.RoomAtBest(runtime::Claim::kBegunJobs) > 0 || ledger.spares_jobs(),
         .compaction_bytes = ledger.need(runtime::Claim::kCompactions)};
   }
 
   uint64_t bytes = uint64_t{1} << 50;
+  uint64_t before_switch_bytes = 0;
   uint64_t in_place_bytes = 0;
   bool keeps_begun = true;
   uint64_t compaction_bytes = 0;

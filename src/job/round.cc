@@ -39,7 +39,8 @@ size_t Environment::Threads() const {
 uint64_t Environment::WritableBytes() const {
   const runtime::DiskLedger& ledger = store.UpdateLedger();
   const uint64_t room = in_place ? std::max(ledger.RoomInPlace(), ledger.RoomToFinish()) / 2
-                                 : ledger.Room(runtime::Claim::kJobs);
+                        : holds_up_switch ? ledger.RoomBeforeSwitch()
+                                          : ledger.Room(runtime::Claim::kJobs);
   if (room == 0) Fail(Code::kOutOfDiskSpace, "waiting for disk space");
   // Half, since what is ingested may add as much to the need of compactions.
   return (room + 1) / 2;

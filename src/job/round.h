@@ -34,6 +34,7 @@ struct Environment {
   bool in_place = false;
   // Whether every member can read the layouts of set version 7, should it copy this store.
   bool new_layouts = true;
+  bool holds_up_switch = false;  // See Work.
 
   runtime::Task::Options TaskOptions() const;
   // As many as the options and the rate limit call for.

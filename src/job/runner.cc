@@ -250,6 +250,7 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
       inputs.room = DiskRoom::Of(store_.UpdateLedger());
       plan = MakePlan(*snapshot, inputs);
     }
+    if (std::ranges::any_of(plan.work, &Work::holds_up_switch)) had_room_at_ = Clock::now();
     const bool writes = std::ranges::any_of(plan.work, Builds);
     store_.ledger()->SetNeed(runtime::Claim::kJobs,
                              writes ? std::max(kRoundBytes, plan.in_place_bytes) : 0);
@@ -415,7 +416,8 @@ void Runner::Perform(Task& task) {
                         *task.progress,
                         task.work.kind == Work::Kind::kMigrate,
                         task.work.way != Work::Way::kBeside,
-                        hooks_.standing().new_layouts};
+                        hooks_.standing().new_layouts,
+                        task.work.holds_up_switch};
   if (task.work.kind == Work::Kind::kDiscard) {
     if (!task.work.discarded.empty()) {
       LogInfo(

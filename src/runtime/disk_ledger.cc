@@ -17,6 +17,7 @@ constexpr std::array<uint64_t, 10> kMarginMiB = {0, 8, 12, 32, 64, 128, 192, 288
 constexpr uint64_t kPieceBytes = 64 * kMiB;
 constexpr uint64_t kMostFlushedBytes = 256 * kMiB;  // Into one table.
 constexpr uint64_t kMostSweepBytes = 512 * kMiB;
+constexpr uint64_t kSideBufferBytes = 32 * kMiB;  // For what is written while a build ends.
 constexpr uint64_t kReserveStepBytes = 4 * kMiB;
 // The reserve does not grow into this, so that small files can still be written.
 constexpr uint64_t kUnreservedBytes = 8 * kMiB;
@@ -85,10 +86,20 @@ uint64_t DiskLedger::RewriteBytes() const {
   return std::max(stored, std::min(need(Claim::kFlushes), kMostFlushedBytes));
 }
 
+uint64_t DiskLedger::KeptForCompactions() const {
+  const uint64_t needs = need(Claim::kFlushes) + need(Claim::kLog) + need(Claim::kCompactions);
+  return std::min(Beyond(needs, reserved_), need(Claim::kCompactions));
+}
+
 uint64_t DiskLedger::RoomBesideRewrite() const { return Beyond(Room(Claim::kLog), RewriteBytes()); }
 
 uint64_t DiskLedger::RoomToFinish() const {
   return Beyond(Room(Claim::kCompactions), SweepBytes() / 2);
+}
+
+uint64_t DiskLedger::RoomBeforeSwitch(bool at_best) const {
+  return Beyond(RoomWith(Claim::kBegunJobs, at_best ? HeldAfter(Claim::kJobs) : 0),
+                kSideBufferBytes);
 }
 
 uint64_t DiskLedger::RoomIn(uint64_t available, Claim claim) {

@@ -75,10 +75,14 @@ class DiskLedger {
   uint64_t RoomInPlace(bool at_best = false) const;
   // New entries leave the room to compact in pieces, without which nothing could be freed.
   uint64_t RoomForEntries() const;
+  // What a compaction may write before any later claim has less room.
+  uint64_t KeptForCompactions() const;
   // What the log may take and still leave the room to rewrite the largest table.
   uint64_t RoomBesideRewrite() const;
   // A migration in place that has begun may take half of what entries leave, so that it can end.
   uint64_t RoomToFinish() const;
+  // A build that holds up a migration goes on below the line for jobs, until it nears its discard.
+  uint64_t RoomBeforeSwitch(bool at_best = false) const;
   // What copies and backups may keep of replaced tables, once writes have no room.
   uint64_t RoomForCheckpoints() const { return available_() / 2; }
   // The same order where no needs are known: on a disk that holds only a log, or outside a store.
