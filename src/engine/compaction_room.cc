@@ -12,6 +12,7 @@ using rocksdb::IOStatus;
 constexpr const char* kPutOff = "a compaction is put off";
 
 thread_local bool compacting = false;
+thread_local int current_job = 0;
 
 // The compaction that a Condition spans.
 struct Conditional {
@@ -29,23 +30,36 @@ IOStatus Note(IOStatus status) {
 
 class Table : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  Table(std::unique_ptr<rocksdb::FSWritableFile> file, std::function<bool()> has_room)
-      : FSWritableFileOwnerWrapper(std::move(file)), has_room_(std::move(has_room)) {}
+  Table(std::unique_ptr<rocksdb::FSWritableFile> file, std::string path,
+        const runtime::DiskLedger& ledger, CompactionOutputs& outputs)
+      : FSWritableFileOwnerWrapper(std::move(file)),
+        path_(std::move(path)),
+        ledger_(ledger),
+        outputs_(outputs) {}
 
   using FSWritableFileOwnerWrapper::Append;
   IOStatus Append(const rocksdb::Slice& data, const rocksdb::IOOptions& options,
                   rocksdb::IODebugContext* debug) override {
-    const bool goes_on = has_room_() && (!conditional || (*conditional->go_on)());
-    return Note(goes_on ? target()->Append(data, options, debug) : IOStatus::NoSpace());
+    const bool goes_on =
+        ledger_.Room(runtime::Claim::kCompactions) > 0 && (!conditional || (*conditional->go_on)());
+    IOStatus status = goes_on ? target()->Append(data, options, debug) : IOStatus::NoSpace();
+    status.ok() ? outputs_.Add(job_, path_, data.size()) : outputs_.Forget(job_);
+    return Note(std::move(status));
   }
 
  private:
-  const std::function<bool()> has_room_;
+  const int job_ = current_job;
+  const std::string path_;
+  const runtime::DiskLedger& ledger_;
+  CompactionOutputs& outputs_;
 };
 
 }  // namespace
 
-void CompactionRoom::OnTableStarted(bool by_compaction) { compacting = by_compaction; }
+void CompactionRoom::OnTableStarted(bool by_compaction, int job) {
+  compacting = by_compaction;
+  current_job = job;
+}
 
 bool CompactionRoom::IsCompacting() { return compacting; }
 
@@ -73,8 +87,7 @@ IOStatus CompactionRoom::NewWritableFile(const std::string& path,
   IOStatus status = target()->NewWritableFile(path, options, file, debug);
   if (!path.ends_with(".sst") || !std::exchange(compacting, false)) return status;
   if (conditional) conditional->tables.push_back(path);
-  const auto has_room = [this] { return ledger_.Room(runtime::Claim::kCompactions) > 0; };
-  if (status.ok()) *file = std::make_unique<Table>(std::move(*file), has_room);
+  if (status.ok()) *file = std::make_unique<Table>(std::move(*file), path, ledger_, outputs_);
   return Note(std::move(status));
 }
 

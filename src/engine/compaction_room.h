@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 
+#include "engine/compaction_outputs.h"
 #include "runtime/disk_ledger.h"
 
 namespace underway::engine {
@@ -17,11 +18,11 @@ namespace underway::engine {
 class CompactionRoom : public rocksdb::FileSystemWrapper {
  public:
   CompactionRoom(const std::shared_ptr<rocksdb::FileSystem>& files,
-                 const runtime::DiskLedger& ledger)
-      : FileSystemWrapper(files), ledger_(ledger) {}
+                 const runtime::DiskLedger& ledger, CompactionOutputs& outputs)
+      : FileSystemWrapper(files), ledger_(ledger), outputs_(outputs) {}
 
   // Before each table is created.
-  static void OnTableStarted(bool by_compaction);
+  static void OnTableStarted(bool by_compaction, int job);
   // While a table is created: whether it is a compaction's.
   static bool IsCompacting();
   // Whether a compaction failed because it was given up, or found no room.
@@ -48,6 +49,7 @@ class CompactionRoom : public rocksdb::FileSystemWrapper {
 
  private:
   const runtime::DiskLedger& ledger_;
+  CompactionOutputs& outputs_;
 };
 
 }  // namespace underway::engine

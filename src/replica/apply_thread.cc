@@ -150,6 +150,8 @@ void ApplyThread::Apply(std::span<const raft::Entry> entries) {
       std::this_thread::sleep_for(kRoomPollInterval);
       continue;
     }
+    // The entry that wanted room may have shrunk since, to a step that never asks.
+    machine_.ledger().SetNeed(runtime::Claim::kWrites, 0);
     machine_.ledger().Grow();  // After a kill, the disk may be full by the next start.
     listener_.applied(entries.first(count));
     entries = entries.subspan(count);

@@ -99,8 +99,8 @@ class Database::Listener : public rocksdb::EventListener {
     if (database_.open_) database_.OnTablesChanged(database_.handles_[job.cf_id]);
   }
   void OnTableFileCreationStarted(const rocksdb::TableFileCreationBriefInfo& table) override {
-    engine::CompactionRoom::OnTableStarted(table.reason ==
-                                           rocksdb::TableFileCreationReason::kCompaction);
+    engine::CompactionRoom::OnTableStarted(
+        table.reason == rocksdb::TableFileCreationReason::kCompaction, table.job_id);
   }
   // A compaction that lacks room or meets damage has changed nothing, so the store goes on.
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
@@ -170,7 +170,7 @@ Database::Database(const Tuning& tuning, std::filesystem::path directory, bool c
           engine::WithoutLossMarks(std::make_shared<engine::CompactionRoom>(
               engine::WithReserve(std::make_shared<engine::KeepAfterFailure>(env_, stopped_),
                                   *ledger_),
-              *ledger_)))),
+              *ledger_, compaction_outputs_)))),
       values_(tuning.value_cache_bytes),
       group_heads_(std::make_unique<GroupHeads>(tuning.least_value_bytes / kValueBytesPerHeadByte)),
       table_memory_(tuning.table_memory) {
@@ -348,9 +348,10 @@ void Database::UpdateLedger() {
   ClaimRoomToFlush();
   uint64_t newest = ledger_->need(runtime::Claim::kFlushes);
   uint64_t most_older = 0, largest = 0, all = 0;
+  std::array<engine::PinnedFamily, kFamilyCount> families;
   for (int i = 0; i < kFamilyCount; ++i) {
     uint64_t older = 0;
-    ForEachTable(Pin(static_cast<Family>(i)), [&](int level, const auto& table) {
+    ForEachTable(families[i] = Pin(static_cast<Family>(i)), [&](int level, const auto& table) {
       (level == 0 ? newest : older) += table.size;
       largest = std::max(largest, table.size);
       all += table.size;
@@ -360,8 +361,17 @@ void Database::UpdateLedger() {
   const uint64_t whole =
       newest + std::min(most_older, std::max(kLargeCompactionBytes, 2 * largest));
   // A backlog of level 0, as after a load, must not stop writes. It can be compacted in pieces.
-  ledger_->SetNeed(runtime::Claim::kCompactions,
-                   std::min(whole, kLargeCompactionBytes / 2 + all / 8));
+  const uint64_t wanted = std::min(whole, kLargeCompactionBytes / 2 + all / 8);
+  const uint64_t written = compaction_outputs_.Bytes([&](std::string_view name) {
+    bool live = false;
+    for (const engine::PinnedFamily& family : families) {
+      ForEachTable(family, [&](int /*level*/, const auto& table) {
+        live |= table.relative_filename == name;
+      });
+    }
+    return live;
+  });
+  ledger_->SetNeed(runtime::Claim::kCompactions, wanted - std::min(wanted, written));
   ledger_->SetLargestTable(largest);
   ledger_->SetHeld(runtime::Claim::kColumns, columns_->coverage().column_bytes);
 }

@@ -17,6 +17,7 @@
 
 #include "base/error.h"
 #include "base/types.h"
+#include "engine/compaction_outputs.h"
 #include "engine/family_lookup.h"
 #include "engine/files.h"
 #include "engine/pinned_family.h"
@@ -185,6 +186,7 @@ class Database {
   engine::PrefixRemover remover_;
   std::array<std::atomic<bool>, kFamilyCount> lacks_room_to_free_{};
   engine::Sweeper sweeper_;
+  engine::CompactionOutputs compaction_outputs_;
   std::unique_ptr<rocksdb::Env> guarded_env_;
   std::optional<ColumnFiles> columns_;
   std::unique_ptr<rocksdb::DB> db_;

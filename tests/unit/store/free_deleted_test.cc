@@ -24,6 +24,14 @@ class FreeDeletedTest : public StoreTest {
   void DeleteHalf() {
     for (int id = 0; id < kDocuments; id += 2) db_->Delete(kNs, std::to_string(id));
   }
+  // No compaction begins by itself after so few. Empty records are deleted.
+  void SetRecords(int count, size_t bytes) {
+    store().Run([&](Step& step) {
+      for (int i = 0; i < count; ++i)
+        step.batch().SetSessionRecord(std::to_string(i), RandomBytes(bytes));
+    });
+    store().Barrier();
+  }
   void FreeAll() {
     while (store().FreeDeleted([] { return UINT64_MAX; })) continue;
   }
@@ -108,6 +116,21 @@ TEST_F(FreeDeletedTest, ATightDiskFreesLargeSessionRecordsThatHadSettled) {
     store().FreeDeleted([] { return UINT64_MAX; }, runtime::Pressure::kTight);
   }
   EXPECT_LT(table_bytes(), 2 * full_bytes_);
+}
+
+TEST_F(FreeDeletedTest, WhatACompactionHasWrittenIsNotKeptFreeForItAgain) {
+  const auto need = [this] { return store().UpdateLedger().need(runtime::Claim::kCompactions); };
+  SetRecords(40, 200'000);
+  SetRecords(20, 0);
+  const uint64_t before = need();
+  uint64_t least = before;
+  const auto room = [&] {  // It is asked before each write.
+    least = std::min(least, need());
+    return UINT64_MAX;
+  };
+  while (store().FreeDeleted(room)) continue;
+  EXPECT_LT(least, before - 3'000'000);
+  EXPECT_GT(need(), 4'000'000);  // The tables that it made now count.
 }
 
 TEST_F(FreeDeletedTest, AStoreOfLiveDataIsLeftAloneAndSoAreItsSnapshots) {

@@ -1,0 +1,35 @@
+// What running compactions have written so far. That room was kept for them, and comes back when
+// they end, so no other user of the disk need give way for it. Thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "base/types.h"
+
+namespace underway::engine {
+
+class CompactionOutputs {
+ public:
+  // `job` is RocksDB's number for the compaction.
+  void Add(int job, const std::string& table_path, uint64_t bytes);
+  void Forget(int job);
+  // It errs low: one that has stood still for a while is taken to have failed.
+  uint64_t Bytes(const std::function<bool(std::string_view table_name)>& is_live);
+
+ private:
+  struct Output {
+    std::string first_table;
+    uint64_t bytes = 0;
+    Deadline stale_at;
+  };
+
+  std::mutex mutex_;
+  std::map<int, Output> running_;
+};
+
+}  // namespace underway::engine
