@@ -3,7 +3,7 @@
 namespace underway::engine {
 namespace {
 
-constexpr std::chrono::seconds kLongestStandstill{3};
+constexpr std::chrono::seconds kLongestStandstill{60};
 
 }  // namespace
 
@@ -20,10 +20,10 @@ void CompactionOutputs::Forget(int job) {
   running_.erase(job);
 }
 
-uint64_t CompactionOutputs::Bytes(const std::function<bool(std::string_view)>& is_live) {
+uint64_t CompactionOutputs::Bytes(const std::function<bool(std::string_view)>& has_ended) {
   const std::lock_guard lock(mutex_);
   std::erase_if(running_, [&, now = Clock::now()](const auto& each) {
-    return each.second.stale_at < now || is_live(each.second.first_table);
+    return each.second.stale_at < now || has_ended(each.second.first_table);
   });
   uint64_t bytes = 0;
   for (const auto& [job, output] : running_) bytes += output.bytes;

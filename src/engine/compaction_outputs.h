@@ -18,8 +18,9 @@ class CompactionOutputs {
   // `job` is RocksDB's number for the compaction.
   void Add(int job, const std::string& table_path, uint64_t bytes);
   void Forget(int job);
-  // It errs low: one that has stood still for a while is taken to have failed.
-  uint64_t Bytes(const std::function<bool(std::string_view table_name)>& is_live);
+  // `has_ended` says whether a compaction's first table is in use or gone. One that has stood still
+  // for a minute is taken to have failed.
+  uint64_t Bytes(const std::function<bool(std::string_view table_name)>& has_ended);
 
  private:
   struct Output {

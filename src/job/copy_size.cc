@@ -18,8 +18,6 @@ constexpr size_t kPlaces = 128;
 constexpr size_t kMostSampleBytes = 16 << 20;  // Of documents and their keys.
 constexpr size_t kBlockBytes = 8 << 10;        // As in a table of documents.
 constexpr size_t kTableEntryBytes = 8;         // Lengths, a tag and a filter's bits.
-// In format 1, neighbours in an index share more of their ids.
-constexpr size_t kUnsharedIdBytes = 4;
 
 size_t CompressedBytes(const std::string& block) {
   const int size = static_cast<int>(block.size());
@@ -50,7 +48,8 @@ std::optional<size_t> CountEntries(const store::TargetFunction& function, bson::
   return large.size();
 }
 
-// Format 2 has a table of ids, and repeats the cluster key there and in every other entry.
+// Format 2 has a table of ids, and repeats the cluster key there and in every other entry. The
+// whole id counts too: neighbours in an index may have shared it, and now come in another order.
 size_t NewKeyBytes(const store::CollectionView& collection, bson::View document) {
   const store::Copy copy{.format = collection.definition().format,
                          .max_cluster_bytes = store::kMaxClusterBytes};
@@ -63,7 +62,7 @@ size_t NewKeyBytes(const store::CollectionView& collection, bson::View document)
     if (!bound.live || bound.target.kind == store::TargetKind::kIds) continue;
     if (bound.function->IsTooCostly(document)) continue;
     const std::optional<size_t> count = CountEntries(*bound.function, document, key, entries);
-    bytes += count ? *count * (key.cluster().size() + kUnsharedIdBytes) : store::kMaxEntryBytes;
+    bytes += count ? *count * key.bytes().size() : store::kMaxEntryBytes;
   }
   return bytes;
 }

@@ -46,6 +46,17 @@ bool Builds(const Work& work) {
   return work.kind == Work::Kind::kBuild || work.kind == Work::Kind::kMigrate;
 }
 
+// What they may yet add to the disk.
+uint64_t BytesOfTurns(store::Store& store, const Plan& plan) {
+  constexpr uint64_t kSlackBytes = 64 << 20;  // For the log's next segment.
+  uint64_t bytes = 0;
+  for (const auto& [collection, saved] : plan.turns) {
+    const uint64_t room = store::DurableSnapshot::BytesBelowPeak(store, collection).value_or(0);
+    bytes += room - std::min(room, saved) + kSlackBytes;
+  }
+  return bytes;
+}
+
 bool Edits(const Work& work, catalog::CollectionId collection) {
   return work.kind != Work::Kind::kVerdict && work.collection == collection && collection != 0;
 }
@@ -95,6 +106,7 @@ void Runner::Stop() {
   lock.unlock();
   for (auto& [record, task] : tasks_) task.thread.join();
   KeepProgress();
+  store_.ledger()->SetTurnBytes(0);
 
   lock.lock();
   plan_ = {};
@@ -243,6 +255,8 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     inputs.room = DiskRoom::Of(store_.UpdateLedger());
     if (inputs.room.bytes > 0 || snapshot->unfinished().empty()) had_room_at_ = Clock::now();
+    // While apply waits, no entry could end a pause.
+    inputs.standing.needed |= store_.ledger()->ApplyWaitsForTurn();
     inputs.long_without_room = Clock::now() - had_room_at_ > kLongWithoutRoom;
     Plan plan = MakePlan(*snapshot, inputs);
     if (plan.discards_for_space) {
@@ -254,6 +268,7 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     const bool writes = std::ranges::any_of(plan.work, Builds);
     store_.ledger()->SetNeed(runtime::Claim::kJobs,
                              writes ? std::max(kRoundBytes, plan.in_place_bytes) : 0);
+    store_.ledger()->SetTurnBytes(BytesOfTurns(store_, plan));
     wanted.insert(wanted.end(), plan.work.begin(), plan.work.end());
     DropComparisons(*snapshot, plan, wanted);
     if (replaying) plan.work.clear();
@@ -379,7 +394,8 @@ void Runner::Follow(const store::Snapshot& snapshot) {
     const auto [it, added] = tasks_.try_emplace(work.record);
     Task& task = it->second;
     const catalog::Job* job = snapshot.catalog().FindJob(work.job);
-    const bool hurried = work.way != Work::Way::kBeside && hooks_.standing().needed;
+    const bool hurried = work.way != Work::Way::kBeside &&
+                         (hooks_.standing().needed || store_.ledger()->ApplyWaitsForTurn());
     task.throttle.SetRate(job != nullptr && !hurried ? job->docs_per_second : 0);
     if (!added) continue;
     task.work = work;

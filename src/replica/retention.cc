@@ -15,6 +15,7 @@ using runtime::Pressure;
 constexpr std::chrono::milliseconds kInterval{200};
 constexpr std::chrono::seconds kFreeingInterval{1};
 constexpr std::chrono::seconds kRoomyFreeingInterval{15};
+constexpr uint64_t kLooksPerRoom = 16;
 // Dead data that cannot be freed in this time may need the room of a job that has begun.
 constexpr std::chrono::seconds kLongestSparing{60};
 // Each segment of 64 MiB is an open file, so the log takes a sixteenth of those allowed.
@@ -44,6 +45,7 @@ void Retention::Run() {
   Guard([this] {
     while (resources_.threads.Sleep(kInterval)) {
       const std::vector<MemberStatus> members = tracker_.status().members;
+      ledger_.SetLogElsewhere(LogKeptFor(tracker_.status(), resources_.options));
       const Position needed = checkpoints_.Tidy(members);
       tracker_.ReportNeedsStandstill(checkpoints_.NeedsStandstill(members, room_));
       const std::lock_guard storage(resources_.storage_mutex);
@@ -89,7 +91,7 @@ void Retention::FreeDeleted() {
     if (!resources_.threads.Sleep({})) return 0;
     if (ledger_.pressure() == Pressure::kFull) return ledger_.Room(Claim::kCompactions);
     const uint64_t owed = owed_;
-    return std::max(ledger_.Room(Claim::kBegunJobs), owed) - owed;
+    return std::max(ledger_.Room(Claim::kBegunJobs), owed) - owed + ledger_.KeptForCompactions();
   };
   while (resources_.threads.Sleep({}) && resources_.machine.FreeDeleted(room)) {
     sweeping_ = ledger_.pressure() == Pressure::kFull;
@@ -134,7 +136,9 @@ Room Retention::MeasureRoom(uint64_t unapplied) const {
 void Retention::MeasureSpace(const raft::Status& status, uint64_t counted) {
   const std::shared_ptr<const log::Log> log = resources_.writer.log();
   const Position earlier = std::exchange(measured_at_, status.durable);
-  inflow_.Add(earlier < status.durable ? log->BytesAfter(earlier) : 0);
+  const uint64_t logged = earlier < status.durable ? log->BytesAfter(earlier) : 0;
+  inflow_.Add(logged);
+  logged_since_freeing_ += logged;
   resources_.machine.UpdateLedger();
   ledger_.Replenish();
   log_reserve_.Replenish();
@@ -174,7 +178,10 @@ void Retention::MeasureSpace(const raft::Status& status, uint64_t counted) {
                                                            : Pressure::kNone);
   // A compaction frees nothing that a checkpoint still links, so it would only use up the room.
   if (is_short) checkpoints_.Limit(ledger_.RoomForCheckpoints());
-  if (!tight_ && Clock::now() < freed_at_ + kRoomyFreeingInterval) return;
+  // Heavy rewrites could fill a small disk between two looks.
+  const bool may_fill = logged_since_freeing_ > room_ / kLooksPerRoom;
+  if (!tight_ && !may_fill && Clock::now() < freed_at_ + kRoomyFreeingInterval) return;
+  logged_since_freeing_ = 0;
   freed_at_ = Clock::now();
   std::error_code none;
   if (!is_short && !std::filesystem::is_empty(resources_.directory.outgoing, none) && !none) return;

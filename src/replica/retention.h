@@ -75,6 +75,7 @@ class Retention {
   runtime::DiskLedger& ledger_ = resources_.machine.ledger();
   std::atomic<bool> sweeping_ = false;  // FreeDeleted is finding work on a full disk.
   Clock::time_point freed_at_ = Clock::now();
+  uint64_t logged_since_freeing_ = 0;
   std::atomic<uint64_t> owed_ = 0;  // To the writes under way.
   std::atomic<uint64_t> flushable_bytes_ = FlushableBytes();
   Inflow inflow_;

@@ -369,7 +369,7 @@ void Database::UpdateLedger() {
         live |= table.relative_filename == name;
       });
     }
-    return live;
+    return live || !env_.FileExists(directory_ / name).ok();
   });
   ledger_->SetNeed(runtime::Claim::kCompactions, wanted - std::min(wanted, written));
   ledger_->SetLargestTable(largest);

@@ -10,7 +10,8 @@ from job_tools import (
     unique_build_behind_a_paused_one,
 )
 from known_bugs import known_bug
-from replica_tools import FaultyDisk, preload
+from migrations.test_held_migration import build_before_a_switch
+from replica_tools import FaultyDisk
 
 
 @known_bug("KB8", "a job's checkpoint waits for a flush of the whole store")
@@ -50,24 +51,9 @@ def test_a_follower_lists_every_committed_index_or_fails(make_set):
     assert not reply["ok"] or len(reply["cursor"]["firstBatch"]) == 2
 
 
-@known_bug("KB435", "after two minutes without room, a migration's switch restarts a build")
+@known_bug("KB435", "a migration's switch restarts a build that cannot fit beside both copies")
 def test_a_build_that_waits_for_space_keeps_its_work(make_set):
-    members = make_set(1)
-    [member] = members.members
-    invoices = Invoices(members, count=3000)
-    migration = invoices.migrate(2)
-    migration.await_phase(member, "verify")
-    migration.control("pause")
-    build = invoices.build(BY_FIRM, rate=1)
-    build.wait(member, lambda job: job["docsDone"] > 0, "the build to begin")
-    member.stop()
-    store = member.dir / "store"
-    used = sum(path.stat().st_size for path in store.rglob("*"))
-    preload(member, "small_disk")
-    member.env |= {"DISK_DIR": str(store), "DISK_BYTES": str(used + (166 << 20))}
-    members.start()
-    migration.limit(0)
-    migration.control("resume")
+    member, invoices, *_ = build_before_a_switch(make_set, 85)
     for _ in range(150):
         time.sleep(1)
         assert invoices.format_on(member) == 1, "the switch has changed every entry of the build"

@@ -281,6 +281,30 @@ TEST_F(InPlaceTest, KeepsItsOldCopyUnlessALargerNewOneFits) {
   EXPECT_GT(LiveBytes(View()), old_bytes + growth / 2);
 }
 
+TEST_F(InPlaceTest, TheGrowthCoversIdsThatNeighboursNoLongerShare) {
+  Load(0);
+  std::vector<bson::Document> documents;
+  std::string account;
+  for (int number = 0; number < 4000; ++number) {
+    if (number % 40 == 0) account = RandomBytes(200);
+    bson::Builder out;
+    out.Add("_id", bson::Binary{account + static_cast<char>(number % 40)});
+    out.Add("firm", number % 40).OpenArray("tags");
+    for (int tag = 0; tag < 8; ++tag) out.Push(tag);
+    documents.push_back(out.Close().Finish());
+  }
+  db_->Put(kNs, documents);
+  store().Barrier();
+  const uint64_t old_bytes = LiveBytes(View());
+  StartMigration(kFormat2);
+  const uint64_t growth = CopySizes().Growth(View());
+  room_in_place_ = uint64_t{1} << 30;
+  while (Round(/*writes=*/0)) continue;
+  ASSERT_EQ(View().format(), kFormat2);
+  EXPECT_LT(LiveBytes(View()), old_bytes + growth);
+  EXPECT_GT(LiveBytes(View()), old_bytes + growth / 2);
+}
+
 TEST_F(InPlaceTest, KeepsItsOldCopyIfAFewDocumentsThatNoSampleMeetsMakeTheNewOneTooLarge) {
   constexpr uint64_t kMebibyte = 1 << 20;
   Load(0);

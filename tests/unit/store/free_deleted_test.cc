@@ -24,14 +24,6 @@ class FreeDeletedTest : public StoreTest {
   void DeleteHalf() {
     for (int id = 0; id < kDocuments; id += 2) db_->Delete(kNs, std::to_string(id));
   }
-  // No compaction begins by itself after so few. Empty records are deleted.
-  void SetRecords(int count, size_t bytes) {
-    store().Run([&](Step& step) {
-      for (int i = 0; i < count; ++i)
-        step.batch().SetSessionRecord(std::to_string(i), RandomBytes(bytes));
-    });
-    store().Barrier();
-  }
   void FreeAll() {
     while (store().FreeDeleted([] { return UINT64_MAX; })) continue;
   }
@@ -119,18 +111,26 @@ TEST_F(FreeDeletedTest, ATightDiskFreesLargeSessionRecordsThatHadSettled) {
 }
 
 TEST_F(FreeDeletedTest, WhatACompactionHasWrittenIsNotKeptFreeForItAgain) {
+  db_.reset();
+  test::FaultyDisk disk(path().parent_path());
+  db_.emplace(path(), disk.env());
   const auto need = [this] { return store().UpdateLedger().need(runtime::Claim::kCompactions); };
-  SetRecords(40, 200'000);
-  SetRecords(20, 0);
   const uint64_t before = need();
-  uint64_t least = before;
-  const auto room = [&] {  // It is asked before each write.
-    least = std::min(least, need());
-    return UINT64_MAX;
+  std::atomic<bool> fell = false;
+  std::atomic<bool> watching = true;
+  const auto watch = [&, wanted = before - full_bytes_ / 4] {
+    if (watching && need() < wanted && table_bytes() >= full_bytes_) fell = true;
   };
-  while (store().FreeDeleted(room)) continue;
-  EXPECT_LT(least, before - 3'000'000);
-  EXPECT_GT(need(), 4'000'000);  // The tables that it made now count.
+  disk.SetHook([&](test::DiskOp op, const std::string& file) {
+    if (op == test::DiskOp::kSync && file.ends_with(".sst")) watch();
+    return false;
+  });
+  DeleteHalf();
+  while (table_bytes() > full_bytes_ * 6 / 10) FreeAll();
+  EXPECT_TRUE(fell);
+  EXPECT_GE(need(), full_bytes_ / 3);  // The table that it made now counts.
+  watching = false;
+  db_.reset();
 }
 
 TEST_F(FreeDeletedTest, AStoreOfLiveDataIsLeftAloneAndSoAreItsSnapshots) {

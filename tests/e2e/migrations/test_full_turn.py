@@ -1,11 +1,10 @@
-"""Writes during a turn in place take the room that the turn needs to end."""
+"""Writes during a turn in place leave it the room that it needs to end."""
 
 import os
 import shutil
 
 from harness import wait_until
 from job_tools import Invoices
-from known_bugs import known_bug
 from migrations.test_migration_in_place import serves
 from migrations.test_service_during_a_turn import await_release
 from own_disk import own_disk
@@ -18,9 +17,7 @@ def leave_free(member, megabytes):
         os.posix_fallocate(filler.fileno(), 0, size)
 
 
-@known_bug("KB826", "the buffer of a turn fills the disk, though the collection has not grown")
-def test_a_turn_ends_if_every_document_is_replaced_meanwhile(make_set):
-    members = make_set(3, flags=["--cache-mb", 64], start=False)
+def replace_all_during_a_turn(members, times, patience=120):
     tight = members.members[2]
     with own_disk(tight, 480):
         invoices = Invoices(members.start(), count=600)
@@ -35,7 +32,15 @@ def test_a_turn_ends_if_every_document_is_replaced_meanwhile(make_set):
         members.wait_until_caught_up()
         job = invoices.migrate(2, rate=1)
         await_release([tight], job)
-        leave_free(tight, 20)  # The filler stands for the earlier writes of a long turn.
-        replace_all()
+        leave_free(tight, 165)
+        for _ in range(times):
+            replace_all()
         job.limit(0)
-        wait_until(lambda: serves(tight), "it to serve again", timeout=20)
+        wait_until(lambda: serves(tight), "it to serve again", timeout=patience)
+        members.wait_until_caught_up()
+        assert tight.client.shop.command("validate", "invoices")["valid"]
+
+
+def test_a_turn_ends_if_every_document_is_replaced_meanwhile(make_set):
+    """It fits in the 165 MiB that are free, but not beside the buffer and the log."""
+    replace_all_during_a_turn(make_set(3, flags=["--cache-mb", 64], start=False), times=3)
