@@ -8,7 +8,7 @@ of a family of documents, whatever made it dead. Other families go by their tomb
 
 | Pressure | Swept once dead data exceeds | Room that it may use |
 |---|---|---|
-| None, looked at every 15 s | 25% of the live data, and 128 MiB | Above the line for begun jobs, with inputs of up to 2 GiB |
+| None, looked at every 15 s or sooner under heavy writes | 25% of the live data, and 128 MiB | Above the line for begun jobs, and what is kept for compactions, with inputs of up to 2 GiB |
 | No room for old log, or jobs wait | 10%, and 16 MiB | The same |
 | No room for writes | 5% and 2 MiB, or any tombstone | All that compactions have, in pieces if need be |
 

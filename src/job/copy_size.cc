@@ -13,7 +13,8 @@ constexpr std::chrono::minutes kSampleLife{10};
 constexpr std::chrono::hours kMeasureLife{1};
 constexpr double kShrunkShare = 0.9;
 constexpr size_t kMixedDocuments = 256;
-constexpr size_t kUsualKeyBytes = 1 << 20;  // Of one document in one index.
+constexpr size_t kUsualKeyBytes = 1 << 20;    // Of one document in one index.
+constexpr size_t kLeastRunBytes = 256 << 10;  // Of documents and their entries.
 constexpr size_t kPlaces = 128;
 constexpr size_t kMostSampleBytes = 16 << 20;  // Of documents and their keys.
 constexpr size_t kBlockBytes = 8 << 10;        // As in a table of documents.
@@ -37,22 +38,30 @@ double CompressedBytes(std::span<const std::string> documents) {
   return static_cast<double>(total);
 }
 
-// None if they are too costly to make. Large ones are made by one thread at a time, for the memory.
-std::optional<size_t> CountEntries(const store::TargetFunction& function, bson::View document,
-                                   const store::DocumentKey& key, store::Entries& usual) {
-  if (function.Generate(document, key, usual, kUsualKeyBytes)) return usual.size();
+// False if they are too costly to make. Large ones are made by one thread at a time, for the
+// memory.
+bool VisitEntries(const store::TargetFunction& function, bson::View document,
+                  const store::DocumentKey& key, store::Entries& usual, const auto& visit) {
+  if (function.Generate(document, key, usual, kUsualKeyBytes)) {
+    visit(usual);
+    return true;
+  }
   static std::mutex mutex;
   const std::lock_guard lock(mutex);
   store::Entries large;
-  if (!function.Generate(document, key, large, store::kMaxEntryBytes)) return std::nullopt;
-  return large.size();
+  if (!function.Generate(document, key, large, store::kMaxEntryBytes)) return false;
+  visit(large);
+  return true;
+}
+
+store::Copy NewCopy(const store::CollectionView& collection) {
+  return {.format = collection.definition().format, .max_cluster_bytes = store::kMaxClusterBytes};
 }
 
 // Format 2 has a table of ids, and repeats the cluster key there and in every other entry. The
 // whole id counts too: neighbours in an index may have shared it, and now come in another order.
 size_t NewKeyBytes(const store::CollectionView& collection, bson::View document) {
-  const store::Copy copy{.format = collection.definition().format,
-                         .max_cluster_bytes = store::kMaxClusterBytes};
+  const store::Copy copy = NewCopy(collection);
   if (copy.format.version == 1) return 0;
   store::DocumentKey key;
   key.Assign(copy, document);
@@ -61,8 +70,8 @@ size_t NewKeyBytes(const store::CollectionView& collection, bson::View document)
   for (const store::BoundTarget& bound : collection.targets()) {
     if (!bound.live || bound.target.kind == store::TargetKind::kIds) continue;
     if (bound.function->IsTooCostly(document)) continue;
-    const std::optional<size_t> count = CountEntries(*bound.function, document, key, entries);
-    bytes += count ? *count * key.bytes().size() : store::kMaxEntryBytes;
+    const auto add = [&](const store::Entries& made) { bytes += made.size() * key.bytes().size(); };
+    if (!VisitEntries(*bound.function, document, key, entries, add)) bytes += store::kMaxEntryBytes;
   }
   return bytes;
 }
@@ -80,8 +89,56 @@ uint64_t LiveBytes(const store::CollectionView& collection) {
 GrowthMeter::GrowthMeter(const store::CollectionView& collection)
     : collection_(collection), random_(collection.definition().id) {}
 
+void GrowthMeter::AddEntries(bson::View document) {
+  const store::Copy copy = NewCopy(collection_);
+  key_.Assign(copy, document);
+  const size_t doc_key_bytes = key_.bytes().size();
+  // In the table of ids, and in that of the documents.
+  if (copy.format.version == 2) key_bytes_ += 2 * doc_key_bytes + kTableEntryBytes;
+  size_t index = 0;
+  const auto add = [&](const store::Entries& entries) {
+    for (const store::Entry entry : entries) {
+      key_bytes_ += doc_key_bytes + entry.value.size() + kTableEntryBytes;
+      run_.emplace_back(index, entry.key.substr(0, entry.key.size() - doc_key_bytes));
+      run_bytes_ += entry.key.size();
+      if (run_bytes_ >= kLeastRunBytes) EndRun();
+    }
+  };
+  for (const store::BoundTarget& bound : collection_.targets()) {
+    ++index;
+    if (!bound.live || bound.target.kind != store::TargetKind::kIndex) continue;
+    if (bound.function->IsTooCostly(document)) continue;
+    if (!VisitEntries(*bound.function, document, key_, entries_, add))
+      key_bytes_ += store::kMaxEntryBytes;
+  }
+  run_bytes_ += document.bytes().size();
+  if (run_bytes_ >= kLeastRunBytes) EndRun();
+}
+
+// Only what neighbours share at their start is sure to be shared in a larger run too.
+void GrowthMeter::EndRun() {
+  std::ranges::sort(run_);
+  for (size_t i = 0; i < run_.size(); ++i) {
+    const std::string& key = run_[i].second;
+    const std::string_view last =
+        i > 0 && run_[i - 1].first == run_[i].first ? run_[i - 1].second : std::string_view();
+    key_bytes_ += key.end() - std::ranges::mismatch(key, last).in1;
+  }
+  run_.clear();
+  run_bytes_ = 0;
+}
+
+uint64_t GrowthMeter::Growth(const store::CollectionView& collection, uint64_t metered) {
+  uint64_t freed = 0;
+  for (const store::Target& target : collection.layout().live.targets) {
+    if (target.kind != store::TargetKind::kDocuments)
+      freed += collection.snapshot().StoredBytes(target.prefix);
+  }
+  return metered - std::min(metered, freed);
+}
+
 void GrowthMeter::Add(bson::View document) {
-  key_bytes_ += NewKeyBytes(collection_, document);
+  AddEntries(document);
   const std::string_view bytes = document.bytes();
   if (bytes.size() >= kBlockBytes) return;
   bytes_ += bytes.size();
@@ -99,6 +156,7 @@ void GrowthMeter::Add(bson::View document) {
 }
 
 uint64_t GrowthMeter::Finish() {
+  EndRun();
   if (mixed_.empty()) return key_bytes_;
   const uint64_t in_order = in_order_bytes_ + CompressedBytes(block_);
   double chosen = 0;

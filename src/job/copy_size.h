@@ -19,7 +19,9 @@ namespace underway::job {
 // Of the live copy, with its indexes.
 uint64_t LiveBytes(const store::CollectionView& collection);
 
-// Adds up the growth of documents that it is shown in their present order. One thread.
+// Adds up the growth of documents that it is shown in their present order, and all that their index
+// entries will take: in the runs, each of which holds a repeated key anew, or in the new copy. One
+// thread.
 class GrowthMeter {
  public:
   // `collection` must outlive it.
@@ -27,10 +29,20 @@ class GrowthMeter {
 
   void Add(bson::View document);
   uint64_t Finish();
+  // By how much the collection grows at most, given the sum of all its meters.
+  static uint64_t Growth(const store::CollectionView& collection, uint64_t metered);
 
  private:
+  void AddEntries(bson::View document);
+  void EndRun();
+
   const store::CollectionView& collection_;
   uint64_t key_bytes_ = 0;
+  store::DocumentKey key_;
+  store::Entries entries_;
+  // The latest index keys, with their indexes' numbers. A real run is larger, and so shares more.
+  std::vector<std::pair<size_t, std::string>> run_;
+  size_t run_bytes_ = 0;
   // The rest is of the documents that share a block with others, and so compress by their order.
   std::mt19937_64 random_;
   std::vector<std::string> mixed_;  // Chosen evenly, in a random order.

@@ -62,7 +62,8 @@ void Release::TakeTables() {
   const uint64_t checksums = sum_->old_checksums();
   const std::shared_ptr<const store::Snapshot> snapshot = env_.store.Current();
   const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
-  if (!fits_(collection, sum_->growth())) {
+  const uint64_t growth = GrowthMeter::Growth(collection, sum_->growth());
+  if (!fits_(collection, growth)) {
     Fail(Code::kIndexBuildAborted, "the new copy would not fit");  // The next plan turns back.
   }
   const store::Prefix documents = collection.layout().live.documents().prefix;
@@ -73,7 +74,7 @@ void Release::TakeTables() {
   const auto tables =
       DurableSnapshot::Take(env_.store, work_.collection, {&documents, 1}, kReleased);
   tables->SetNote(cuts);
-  tables->SetPeakBytes(PeakInPlace(collection, sum_->growth()));
+  tables->SetPeakBytes(PeakInPlace(collection, growth));
   env_.store.Run([&](store::Step& step) { step.ReleaseLive(work_.collection, checksums); });
   env_.store.Barrier();
   sum_.reset();

@@ -17,6 +17,9 @@ constexpr uint64_t kSavingMarginBytes = 96 << 20;
 constexpr uint64_t kRoomPerByte = 16;
 // It merges this much each second however little room there is.
 constexpr uint64_t kLeastMergedBytes = 2 << 20;
+// Below this much room it first waits for the chunks that it has deleted to be freed.
+constexpr uint64_t kMergingMarginBytes = 48 << 20;
+constexpr auto kLongestWaitToMerge = std::chrono::seconds(30);
 constexpr auto kLongestWaitToSave = std::chrono::seconds(5);
 
 // The key of the _id of the document that matches the result, if there is one.
@@ -52,7 +55,7 @@ void MergeRun::Prepare(const StatementProgress& progress) {
 }
 
 // It slows down as the disks fill, and stops saving before other clients' writes must. Merging
-// keeps no margin, since the chunks that it has deleted may not be freed above the line.
+// keeps its margin only for a while, since there may be nothing to free.
 void MergeRun::AwaitRoom() {
   const Clock::time_point now = Clock::now();
   if (now >= recent_until_) {
@@ -62,6 +65,10 @@ void MergeRun::AwaitRoom() {
   const uint64_t margin =
       saving_ ? std::min(kSavingMarginBytes, kRoomPerByte * saving_->saved_bytes) : 0;
   const uint64_t room = services_.replica.majority_room().reported().writes;
+  merges_at_ = saving_ || room >= kMergingMarginBytes
+                   ? kNoDeadline
+                   : std::min(merges_at_, now + kLongestWaitToMerge);
+  if (merges_at_ != kNoDeadline && now < merges_at_) throw Wait{0, "waiting for disk space"};
   if (room >= margin + kRoomPerByte * recent_bytes_ ||
       (!saving_ && recent_bytes_ < kLeastMergedBytes)) {
     fails_at_ = kNoDeadline;

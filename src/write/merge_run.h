@@ -58,7 +58,8 @@ class MergeRun {
   std::string chunk_;
   uint64_t recent_bytes_ = 0;  // Logged in the second that ends at `recent_until_`.
   Deadline recent_until_;
-  Deadline fails_at_ = kNoDeadline;  // If it finds no room to save its results until then.
+  Deadline fails_at_ = kNoDeadline;   // If it finds no room to save its results until then.
+  Deadline merges_at_ = kNoDeadline;  // Though it lacks its margin.
 };
 
 }  // namespace underway::write

@@ -305,6 +305,26 @@ TEST_F(InPlaceTest, TheGrowthCoversIdsThatNeighboursNoLongerShare) {
   EXPECT_GT(LiveBytes(View()), old_bytes + growth / 2);
 }
 
+TEST_F(InPlaceTest, TheMeasureCoversRunsThatRepeatKeysWhichAnIndexHoldsOnce) {
+  Load(0);
+  std::vector<std::string> links(2000);
+  std::ranges::generate(links, [] { return RandomBytes(500); });
+  std::vector<bson::Document> documents;
+  for (int id = 0; id < 6000; ++id) {
+    bson::Builder out;
+    out.Add("_id", id).Add("firm", 1).OpenArray("tags");
+    for (int tag = 0; tag < 4; ++tag) out.Push(bson::Binary{links[(4 * id + tag) % links.size()]});
+    documents.push_back(out.Close().Finish());
+  }
+  db_->Put(kNs, documents);
+  store().Barrier();
+  StartMigration(kFormat2);
+  GrowthMeter meter(View());
+  for (const bson::Document& document : documents) meter.Add(document);
+  // The index holds 1 MB of keys, and small runs 12 MB.
+  EXPECT_GT(GrowthMeter::Growth(View(), meter.Finish()), 8'000'000);
+}
+
 TEST_F(InPlaceTest, KeepsItsOldCopyIfAFewDocumentsThatNoSampleMeetsMakeTheNewOneTooLarge) {
   constexpr uint64_t kMebibyte = 1 << 20;
   Load(0);
