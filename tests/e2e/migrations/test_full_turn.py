@@ -17,7 +17,7 @@ def leave_free(member, megabytes):
         os.posix_fallocate(filler.fileno(), 0, size)
 
 
-def replace_all_during_a_turn(members, times, patience=120):
+def replace_all_during_a_turn(members, free_mib, times, patience=120):
     tight = members.members[2]
     with own_disk(tight, 480):
         invoices = Invoices(members.start(), count=600)
@@ -32,7 +32,7 @@ def replace_all_during_a_turn(members, times, patience=120):
         members.wait_until_caught_up()
         job = invoices.migrate(2, rate=1)
         await_release([tight], job)
-        leave_free(tight, 165)
+        leave_free(tight, free_mib)
         for _ in range(times):
             replace_all()
         job.limit(0)
@@ -43,4 +43,6 @@ def replace_all_during_a_turn(members, times, patience=120):
 
 def test_a_turn_ends_if_every_document_is_replaced_meanwhile(make_set):
     """It fits in the 165 MiB that are free, but not beside the buffer and the log."""
-    replace_all_during_a_turn(make_set(3, flags=["--cache-mb", 64], start=False), times=3)
+    replace_all_during_a_turn(
+        make_set(3, flags=["--cache-mb", 64], start=False), free_mib=165, times=3
+    )
