@@ -116,6 +116,8 @@ The lists below say what each design note decided.
 - [What a mirror may believe about its two sets](design/mirror-witnesses.md): A count in both sets, checked on each new connection, tells a mirror that a set has gone back in time.
 - [Each set records why it refuses a mirror's data](design/who-owns-mirrored-data.md): That record changes only by compare-and-set, and MongoDB keeps a list of holds.
 - [Requests that reach MongoDB late](design/late-requests-to-mongodb.md): How a replaced `run`'s late writes and drops are kept from live data.
+- [MongoDB's block stops the mirror's own login](design/the-mirrors-login.md): it exchanges `root` for a role that passes MongoDB's block only on request.
+- [The archiver as a witness of the set's clock](design/archiver-as-witness.md): it records the times that the set's clock passed twice, and a restore refuses them.
 
 ## Security
 

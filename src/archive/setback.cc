@@ -29,7 +29,11 @@ class Crossings {
     const std::string_view payload = entry.payload.bytes();
     const std::optional<Stamp> stamp = effect::StampOf(payload);
     const bool follows_late = std::exchange(late_, effect::HasLateStamp(payload));
-    if (!stamp || late_) return;
+    if (!stamp) return;
+    if (const auto setback = effect::SetbackOf(payload); setback || !late_) {
+      unconfirmed_ms_ = late_ ? setback : std::nullopt;
+    }
+    if (late_) return;
     const int64_t stood_ms = std::exchange(stamp_ms_, stamp->wall_ms);
     const int64_t now_ms =
         effect::SetbackOf(payload).value_or(stood_ms == stamp_ms_ ? clock_ms_ : stamp_ms_);
@@ -59,6 +63,7 @@ class Crossings {
            "{:011x}",
            FormatInstant(time_ms_), FormatInstant(clock_ms_), stamp_ms_);
     }
+    if (unconfirmed_ms_ && time_ms_ > *unconfirmed_ms_ - kTwoTicksMs) FailUnknown();
     const std::vector<Position>& places = shown_.empty() ? skipped_ : shown_;
     if (places.size() != 1 || in_doubt_ || (shown_.empty() && reentered_)) FailUnknown();
     return places.front();
@@ -125,6 +130,8 @@ class Crossings {
   bool leapt_since_shown_ = false;
   bool jumped_ = false, shown_after_jump_ = false;
   bool late_ = false;
+  // Where late entries at the log's end say that the clock has gone back to. It may be further.
+  std::optional<int64_t> unconfirmed_ms_;
   bool in_doubt_ = false;
   std::vector<Position> shown_, skipped_;
 };

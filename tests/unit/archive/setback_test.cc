@@ -1,0 +1,49 @@
+#include "archive/setback.h"
+
+#include <gtest/gtest.h>
+
+#include "effect/entry.h"
+#include "support/temp_dir.h"
+
+namespace underway::archive {
+namespace {
+
+// An archive with one slice for each entry.
+class SetbackTest : public testing::Test {
+ protected:
+  SetbackTest() {
+    folder_.Prepare();
+    for (int64_t ms = 101'000; ms <= 110'000; ms += 1000) Log(ms);
+  }
+
+  void Log(int64_t stamp_ms, std::optional<int64_t> setback_ms = {}, bool late = false) {
+    std::string payload = effect::Encode({.body = effect::Tick{}});
+    if (setback_ms) effect::NoteSetback(payload, *setback_ms);
+    effect::AddStamp(payload, {.wall_ms = stamp_ms}, late);
+    const Point before = last_;
+    last_.position = last_.position + 1;
+    const raft::Entry entry{.position = last_.position, .payload = raft::Payload(payload)};
+    folder_.AddSlice({before, last_, stamp_ms}, {&entry, 1});
+  }
+
+  Position LastBefore(int64_t time_ms) const {
+    const Contents contents({base_}, folder_.Scan([](const Error&) { FAIL(); }).slices());
+    return LastBeforeSetbackTime(folder_, contents, base_, time_ms).value_or(Position(0));
+  }
+
+ private:
+  test::TempDir directory_;
+  Folder folder_{directory_.path() / "archive"};
+  const Base base_{{1, Position(1)}, 100'000};
+  Point last_ = base_.point;
+};
+
+TEST_F(SetbackTest, ALogThatEndsBeforeASetbackIsConfirmedCannotTellItsLastTimes) {
+  Log(113'500);                          // The clocks are 3 s ahead.
+  Log(113'500, 111'800, /*late=*/true);  // They are right again, and it is really 110.8 s.
+  EXPECT_THROW(LastBefore(110'900), Error);
+  EXPECT_EQ(LastBefore(105'500), Position(6));
+}
+
+}  // namespace
+}  // namespace underway::archive
