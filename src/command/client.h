@@ -49,10 +49,10 @@ class Client : public wire::Handler {
   Service& service() const { return service_; }
   wire::Connection& connection() const { return connection_; }
   std::shared_ptr<const WriteNumbers::Link> link() const { return link_; }
-  // When the connection opened, if the request in flight is the first, and follows its login at
-  // once. A pool's spare connection idles in between.
+  // When the connection opened, if the request in flight is the first, and may be what it was
+  // opened for. A pool's spare connection idles for longer after its login.
   std::optional<Clock::time_point> OpenedForRequest() const {
-    const bool idled = Clock::now() > link_->answered_at.load() + WriteNumbers::kTogether;
+    const bool idled = Clock::now() > link_->answered_at.load() + WriteNumbers::kLongestHandshake;
     return used_ || idled ? std::nullopt : std::optional(opened_);
   }
   ListingFence::Stamp last_reply() const { return last_reply_; }

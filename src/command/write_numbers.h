@@ -27,6 +27,8 @@ class WriteNumbers {
   // A write that began with another has a connection this soon after that one's reply, which frees
   // one. A retry after a silence takes longer.
   static constexpr std::chrono::seconds kTogether{2};
+  // A driver gives up a new connection whose reply takes this long. Its default is 20 s.
+  static constexpr std::chrono::seconds kLongestHandshake{25};
 
   // What is known of a connection, also after its end.
   struct Link {

@@ -86,8 +86,10 @@ def test_so_does_each_of_a_new_sessions_first_writes_which_skip_no_number(lone):
     assert lone.client.shop.new.find_one()["n"] == acknowledged > 0
 
 
-@pytest.mark.parametrize("delay", ["the first still runs", "its login is slow"])
-@pytest.mark.timed  # The twin follows its login within 2 s.
+@pytest.mark.parametrize(
+    "delay", ["the first still runs", "its login is slow", "its hello is late"]
+)
+@pytest.mark.timed
 def test_and_a_twin_that_comes_seconds_later(make_set, delay):
     members, counter = make_set(3), Counter()
     member, write = members.leader(), counter.step(1)
@@ -111,7 +113,7 @@ def test_a_pymongo_retry_after_a_silence_gets_its_reply(lone, connection):
     counter = Counter()
     with connect_as("PyMongo|async", lone) as silent, connect_as("PyMongo|async", lone) as spare:
         reply = silent.command(counter.step(1))
-        time.sleep(2.5)
+        time.sleep(2.5 if connection == "new" else 26)  # No handshake takes so long.
         with connect_as("PyMongo|async", lone) as new:
             retried = (new if connection == "new" else spare).command(counter.step(1))
         assert retried["upserted"] == reply["upserted"]
