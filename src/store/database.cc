@@ -362,7 +362,8 @@ void Database::UpdateLedger() {
       newest + std::min(most_older, std::max(kLargeCompactionBytes, 2 * largest));
   // A backlog of level 0, as after a load, must not stop writes. It can be compacted in pieces.
   const uint64_t wanted = std::min(whole, kLargeCompactionBytes / 2 + all / 8);
-  const uint64_t written = compaction_outputs_.Bytes([&](std::string_view name) {
+  const uint64_t free = ledger_->Room(runtime::Claim::kFlushes);
+  const uint64_t written = compaction_outputs_.Bytes(free, [&](std::string_view name) {
     bool live = false;
     for (const engine::PinnedFamily& family : families) {
       ForEachTable(family, [&](int /*level*/, const auto& table) {

@@ -128,6 +128,10 @@ TEST_F(FreeDeletedTest, WhatACompactionHasWrittenIsNotKeptFreeForItAgain) {
   DeleteHalf();
   while (table_bytes() > full_bytes_ * 6 / 10) FreeAll();
   EXPECT_TRUE(fell);
+  const Deadline give_up = Clock::now() + std::chrono::seconds(30);
+  while (need() < full_bytes_ / 3 && Clock::now() < give_up) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
   EXPECT_GE(need(), full_bytes_ / 3);  // The table that it made now counts.
   watching = false;
   db_.reset();
