@@ -24,4 +24,16 @@ leader on an 8 MiB/s disk it would come to about the 50 s that were seen. That m
 flushes and compactions just where the disk is already the limit (KB8), so it was not done. The only other way is to serve before the replay has
 ended, which would give old answers.
 
+**Tried in code for 0.6.1.** A flush was asked for after 16 MiB of log and not 384, segments were 4 MiB and not 64, and a start checked 4 MiB of them and not 32. The figures are three
+alternating runs on a shared machine, with one member whose log is read at 8 MiB/s.
+
+| | As shipped | With small limits |
+|---|--:|--:|
+| Seconds to the first write, after 100 MB in a burst | 16.7 to 16.8 | 2.7 to 5.8 |
+| The same, after 100 MB over 5 s | 16.5 to 16.8 | 0.5 to 0.8 |
+| MiB written for 600 MB of documents with random keys | 1,525 to 1,541 | 2,088 to 2,190 |
+
+It was undone. The test below still failed, since writes outrun the flushes, and they would do so further on a disk that is slow for the store too. A true bound would have to hold writes back until a flush ends.
+And every set would pay 37% more writes even at this small size, which worsens KB6 and KB8 on the very disks in question.
+
 **Test.** `tests/known/test_slow_start.py` reads the log of one member at 8 MiB/s, and allows the 5 s in which writes resume after a handover.
