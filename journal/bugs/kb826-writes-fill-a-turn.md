@@ -19,7 +19,7 @@ member could still have applied. So the wait never causes a copy that applying w
 
 **What failed.** The log's next segment took the room of a turn that had only 80 MiB, so it is allowed for. With 130 MiB left by another program, which is less than the turn needs, the member still waits for space.
 
-**Test.** `tests/e2e/migrations/test_full_turn.py`. Its earlier form left 20 MiB by a filler, which stood for earlier writes. It now makes those writes.
+**Test.** `tests/e2e/migrations/test_full_turn.py`. Its earlier form left 20 MiB by a filler, which stood for earlier writes. It now makes those writes, and makes sure that the member takes a turn, which it sometimes did not.
 
 **Cost.** While apply waits, no entry could end a pause or lift a rate limit, so the turn runs at full speed. The member soon acknowledges no writes, as when its disk is full.
 

@@ -3,6 +3,7 @@
 import os
 import shutil
 
+from disks.test_large_writes_on_small_disks import await_measurement
 from harness import wait_until
 from job_tools import Invoices
 from migrations.test_migration_in_place import serves
@@ -12,14 +13,16 @@ from pymongo import ReplaceOne
 
 
 def leave_free(member, megabytes):
-    with (member.dir / "filler").open("wb") as filler:
-        size = shutil.disk_usage(member.dir).free - (megabytes << 20)
-        os.posix_fallocate(filler.fileno(), 0, size)
+    """It only ever takes space, and never lets go of what it has taken."""
+    with (member.dir / "filler").open("ab") as filler:
+        more = shutil.disk_usage(member.dir).free - (megabytes << 20)
+        if more > 0:
+            os.posix_fallocate(filler.fileno(), filler.tell(), more)
 
 
 def replace_all_during_a_turn(members, free_mib, times, patience=120):
     tight = members.members[2]
-    with own_disk(tight, 480):
+    with own_disk(tight, 600):
         invoices = Invoices(members.start(), count=600)
         ids = list(invoices.model)
 
@@ -30,8 +33,13 @@ def replace_all_during_a_turn(members, free_mib, times, patience=120):
 
         replace_all()
         members.wait_until_caught_up()
+        for _ in range(2):  # It gives spare files back. Then a turn fits, but no second copy.
+            leave_free(tight, 265)
+            await_measurement(tight)
         job = invoices.migrate(2, rate=1)
         await_release([tight], job)
+        if "in place, for lack of room" not in tight.log():
+            raise RuntimeError("the member migrates beside its old copy")
         leave_free(tight, free_mib)
         for _ in range(times):
             replace_all()
