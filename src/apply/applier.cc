@@ -417,7 +417,6 @@ std::shared_ptr<const store::Snapshot> Applier::PinnedSince(Position position) c
   return state_->pins.FindSince(position);
 }
 
-void Applier::DropPins() { state_->pins.Clear(); }
 Pins& Applier::pins() { return state_->pins; }
 
 }  // namespace underway::apply

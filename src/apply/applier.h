@@ -56,8 +56,6 @@ class Applier {
   std::shared_ptr<const store::Snapshot> Pinned(Position position) const;
   // The newest one for snapshot sessions, or null if there is no fresh one from `position` on.
   std::shared_ptr<const store::Snapshot> PinnedSince(Position position) const;
-  // For a member that takes no new reads.
-  void DropPins();
   Pins& pins();
 
  private:
