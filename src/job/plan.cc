@@ -1,6 +1,7 @@
 #include "job/plan.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "index/keys.h"
@@ -24,11 +25,22 @@ double Median(std::vector<double> values) {
   return values[(values.size() - 1) / 2];
 }
 
-// The runs and the finished index, before compression. It errs low: a job that runs out of room
-// pauses, but one that is thought too large never begins. So odd places must not sway it. The
-// sample is spread over the stored bytes, and is scaled both by documents and by their size.
-uint64_t EstimateBuild(const store::CollectionView& collection, catalog::JobId job,
-                       Operation& short_reads) {
+double Mean(const std::vector<double>& values) {
+  return std::accumulate(values.begin(), values.end(), 0.0) / static_cast<double>(values.size());
+}
+
+// The runs and the finished index, before compression.
+struct BuildBytes {
+  // A job that runs out of room pauses, but one that is thought too large never begins. So odd
+  // places do not sway this.
+  uint64_t least = 0;
+  // They count here, since jobs that share too little room may all pause.
+  uint64_t shared = 0;
+};
+
+// The sample is spread over the stored bytes, and is scaled both by documents and by their size.
+BuildBytes EstimateBuild(const store::CollectionView& collection, catalog::JobId job,
+                         Operation& short_reads) {
   std::vector<index::KeyGenerator> generators;
   for (const catalog::Index& index : collection.definition().indexes) {
     if (index.job == job) generators.emplace_back(index.spec);
@@ -57,28 +69,31 @@ uint64_t EstimateBuild(const store::CollectionView& collection, catalog::JobId j
     per_document.push_back(static_cast<double>(bytes) / static_cast<double>(documents));
     per_byte.push_back(static_cast<double>(bytes) / static_cast<double>(bson));
   }
-  if (per_document.empty()) return 0;
-  return static_cast<uint64_t>(
-      2 * std::min(Median(per_document) * static_cast<double>(collection.count()),
-                   Median(per_byte) * static_cast<double>(collection.bytes())));
+  if (per_document.empty()) return {};
+  const auto scaled = [&](const auto& average) {
+    return static_cast<uint64_t>(
+        2 * std::min(average(per_document) * static_cast<double>(collection.count()),
+                     average(per_byte) * static_cast<double>(collection.bytes())));
+  };
+  return {scaled(Median), std::max(scaled(Median), scaled(Mean))};
 }
 
 // A small collection is taken to fit if its sample lies behind many tombstones: after mass deletes,
 // stepping over them would take longer than the build.
-uint64_t BytesToBuild(const store::CollectionView& collection, catalog::JobId job) {
+BuildBytes BytesToBuild(const store::CollectionView& collection, catalog::JobId job) {
   Operation short_reads;
   short_reads.SetInline(collection.bytes() < kSmallCollectionBytes);
   const Operation::Scope scope(short_reads);
   try {
     return EstimateBuild(collection, job, short_reads);
   } catch (const TooLongForInline&) {
-    return 0;
+    return {};
   }
 }
 
 // A migration holds the new copy, and the runs that are not yet freed when it is nearly whole.
 uint64_t PeakBytes(const store::CollectionView& collection, const Work& work, CopySizes& sizes) {
-  if (work.kind != Work::Kind::kMigrate) return BytesToBuild(collection, work.job);
+  if (work.kind != Work::Kind::kMigrate) return BytesToBuild(collection, work.job).least;
   return LiveBytes(collection) * 3 / 2 + sizes.Growth(collection);
 }
 
@@ -132,6 +147,16 @@ uint64_t BytesToCome(const store::CollectionView& collection, const Work& work,
     if (const std::optional<uint64_t> bytes = ProjectBuild(collection, work)) return *bytes;
   }
   return Beyond(PeakBytes(collection, work, sizes), SavedBytes(collection, work));
+}
+
+// What it claims against other jobs. Until its scan ends, its runs say nothing of the later keys.
+uint64_t ClaimToCome(const store::CollectionView& collection, const Work& work,
+                     const std::vector<store::Target>& targets, CopySizes& sizes) {
+  const uint64_t expected = BytesToCome(collection, work, targets, sizes);
+  if (work.kind != Work::Kind::kBuild) return expected;
+  const auto saved = DecodeCheckpoint(collection.snapshot().JobRecord(work.record));
+  if (!saved || saved->phase != Phase::kScan) return expected;
+  return std::max(expected, Beyond(BytesToBuild(collection, work.job).shared, RunBytes(*saved)));
 }
 
 uint64_t GrowthToCome(const store::CollectionView& collection, const Work& work, CopySizes& sizes) {
@@ -380,7 +405,7 @@ class Planner {
       if (IsPaused(work)) {
         paused_build = true;
       } else if (work.kind == Work::Kind::kBuild || !paused_build) {
-        const uint64_t bytes = BytesToCome(collection, work, targets, *inputs_.sizes);
+        const uint64_t bytes = ClaimToCome(collection, work, targets, *inputs_.sizes);
         claimed_[work.kind] += bytes;
         begun_claims_.emplace(work.kind == Work::Kind::kMigrate, bytes, work.job);
       }
@@ -431,9 +456,13 @@ class Planner {
     }
     if (IsPaused(work)) return kPaused;
     if (inputs_.copying) return kCopying;
-    if (!unfinished.begun) {
+    if (!unfinished.begun && migration) {
       claim = PeakBytes(collection, work, *inputs_.sizes);
-      needed += CompactionGrowth(live) + claim;  // A build's claim is already twice what it leaves.
+      needed += CompactionGrowth(live) + claim;
+    } else if (!unfinished.begun) {
+      const BuildBytes bytes = BytesToBuild(collection, work.job);
+      claim = bytes.shared;
+      needed += bytes.least;  // That is already twice what it leaves.
     }
     // A drain needs no more room, and frees the side buffer.
     if (unfinished.begun && (targets.empty() || targets[0].mode == store::Mode::kDrain)) return {};
@@ -467,7 +496,7 @@ class Planner {
                          (needed >> 20) + 1, free >> 20, advice);
     }
     const uint64_t others = claim > 0 ? ClaimedAgainst(work) : 0;
-    if ((others > 0 && needed + others + Slack(claim + others) > free) ||
+    if ((others > 0 && std::max(needed, claim) + others + Slack(claim + others) > free) ||
         (unfinished.begun && !unfinished.wants_aside && YieldsRoom(work))) {
       unfinished.stalled = true;
       return "waiting for other jobs to end, since they need the disk space that is free";

@@ -334,6 +334,29 @@ TEST_F(RunnerTest, AJobBeginsOnlyInRoomThatOtherJobsWillNotNeed) {
   EXPECT_THAT(working(4), testing::SizeIs(2));
 }
 
+TEST_F(RunnerTest, BuildsWhoseKeysAreInFewerThanHalfOfTheDocumentsDoNotShareTooLittleRoom) {
+  runner_->Stop();
+  std::vector<bson::Document> documents;
+  for (int id = 0; id < 10'000; ++id) {
+    std::string text(1000, ' ');
+    std::ranges::generate(text, [&] { return static_cast<char>('a' + random_() % 26); });
+    documents.push_back(
+        bson::Builder().Add("_id", id).Add(id < 6000 ? "other" : "note", text).Finish());
+  }
+  for (const char* ns : {"db.first", "db.second"}) {
+    db_->Change(catalog::CreateCollection{ns});
+    db_->Put(ns, documents);
+    db_->Change(catalog::StartBuild{ns, {note_}});
+  }
+  store().Barrier();
+  const auto work = [&](uint64_t free_mib) {  // Each needs about 8.
+    return MakePlan(*db_->Current(), {.room = {.bytes = free_mib << 20}}).work;
+  };
+  EXPECT_THAT(work(40), testing::SizeIs(2));
+  EXPECT_THAT(work(10), testing::SizeIs(1));
+  EXPECT_THAT(work(2), testing::SizeIs(1));  // Alone, a build gets the benefit of the doubt.
+}
+
 TEST_F(RunnerTest, JobsThatHaveOutgrownTheirRoomEndOneAfterAnother) {
   runner_->Stop();
   padding_ = 1000;

@@ -1,0 +1,17 @@
+# KB1615: builds that each fit alone waited for each other's disk space for good (narrowed)
+
+**Found by** a model-run tester, with no fault and no writes. It is what the fix of KB390 left.
+
+**How it showed.** Only the newer 42% of three collections had the indexed field. With 450 MiB free, their three builds stopped at 54 to 69% with "waiting for disk space". One after another, they ended.
+
+**Cause.** A build's need was the median of its sampled places, so that an odd place cannot keep it from beginning. Here that was nearly nothing. Once begun, its need was projected from its runs, which
+had none of the late keys either.
+
+**Fix.** Against other jobs, a build claims the mean of the places if that is larger, until its scan has ended. Alone, it still begins by the median. The tester's script then passed, in one run.
+
+**Test.** `BuildsWhoseKeysAreInFewerThanHalfOfTheDocumentsDoNotShareTooLittleRoom`.
+
+**Cost.** On a tight disk, a build with a few very large keys may wait for another that it would have fitted beside.
+
+**What remains, by reading.** The sample has 17 places. If most of the keys lie between two of them, builds can still stall each other until one is aborted or the disk gets room. To discard one's runs would
+end that, but a job would start over for another's sake, and could at once take the room again. That was not built, and no test shows the case.
