@@ -114,9 +114,9 @@ struct ConsentOptions : ScopeOptions {
     command
         .add_option("--accept", consents, "Go on in spite of this risk, which an obstacle names")
         ->delimiter(',')
-        ->check(
-            CLI::IsMember({mirror::kBlockingOthers, mirror::kOpeningOthers, mirror::kUnblockedUsers,
-                           mirror::kUnknownBlock, mirror::kLateLift, mirror::kLateChange}));
+        ->check(CLI::IsMember({mirror::kBlockingOthers, mirror::kOpeningOthers,
+                               mirror::kUnblockedUsers, mirror::kUncheckedMembers,
+                               mirror::kUnknownBlock, mirror::kLateLift, mirror::kLateChange}));
   }
 
   mirror::Consents consents;

@@ -117,24 +117,61 @@ bool SetRoles(Link& link, bson::View user, const Roles& roles, bson::View mark) 
   return client::NumberIn(reply, "n") == 1;
 }
 
+bool HasRoot(bson::View user) { return std::ranges::any_of(UnblockedRoles(user), Is(kRoot)); }
+
+struct Blocked {
+  Roles roles;
+  bson::Document mark;
+};
+
+Blocked Exchange(Link& link, bson::View user) {
+  DefineStandIn(link);
+  Roles roles = UnblockedRoles(user);
+  std::ranges::replace_if(roles, Is(kRoot), Role(kRootsStandIn));
+  const bool needs_key = std::ranges::none_of(roles, Is(kSpareKey));
+  if (needs_key) roles.push_back(Role(kSpareKey));
+  return {std::move(roles),
+          Command("nonce", Hex(RandomBytes(8))).Add("spareKey", needs_key).Finish()};
+}
+
+bson::Builder WithRoles(bson::View user, const Roles& roles) {
+  bson::Builder out;
+  for (const bson::Element& field : user) {
+    if (field.name != "roles" && field.name != kMark) out.Add(field);
+  }
+  AddRoles(out, "roles", roles);
+  return out;
+}
+
 }  // namespace
 
 std::string LoginOf(const Link& link) {
   return auth::User::Id(link.topology()->uri().auth_database, link.topology()->uri().user);
 }
 
-void BlockLogin(Link& link) {
+bool LoginHasRoot(Link& link) {
+  return std::ranges::any_of(FindUsers(link, Command("_id", LoginOf(link)).Finish()), HasRoot);
+}
+
+bool BlockLogin(Link& link) {
   while (true) {
     const auto users = FindUsers(link, Command("_id", LoginOf(link)).Finish());
-    Roles roles = users.empty() ? Roles() : UnblockedRoles(users.front());
-    if (std::ranges::none_of(roles, Is(kRoot))) return;
-    DefineStandIn(link);
-    std::ranges::replace_if(roles, Is(kRoot), Role(kRootsStandIn));
-    const bool needs_key = std::ranges::none_of(roles, Is(kSpareKey));
-    if (needs_key) roles.push_back(Role(kSpareKey));
-    bson::Builder mark = Command("nonce", Hex(RandomBytes(8)));
-    if (SetRoles(link, users.front(), roles, mark.Add("spareKey", needs_key).Finish())) return;
+    if (users.empty() || !HasRoot(users.front())) return false;
+    const Blocked blocked = Exchange(link, users.front());
+    if (SetRoles(link, users.front(), blocked.roles, blocked.mark)) return true;
   }
+}
+
+// Without a login, UnblockLogins would not undo it.
+bson::Document AsBlocked(Link& link, bson::View user) {
+  const auto passes = [](bson::View stored) {
+    return std::ranges::any_of(RolesOf(stored), Is(kRoot));
+  };
+  if (!HasRoot(user) || link.topology()->uri().user.empty() ||
+      std::ranges::any_of(FindUsers(link, Command("_id", user["_id"]).Finish()), passes))
+    return bson::Document(user);
+  const Blocked blocked = Exchange(link, user);
+  return WithRoles(user, blocked.roles).Add(kMark, blocked.mark).Finish();
 }
 
 void UnblockLogins(Link& link, const std::function<bool()>& may) {
@@ -146,11 +183,7 @@ void UnblockLogins(Link& link, const std::function<bool()>& may) {
 }
 
 bson::Document AsUnblocked(bson::View user) {
-  bson::Builder out;
-  for (const bson::Element& field : user) {
-    if (field.name != "roles" && field.name != kMark) out.Add(field);
-  }
-  return AddRoles(out, "roles", UnblockedRoles(user)).Finish();
+  return WithRoles(user, UnblockedRoles(user)).Finish();
 }
 
 // By its privileges, since a custom role can grant or inherit that one.

@@ -18,8 +18,14 @@ inline constexpr std::string_view kRootsStandIn = "underway_blocked_root";
 // The `_id` of the link's user.
 std::string LoginOf(const Link& link);
 
-// Call it once the block is reserved. It does nothing on Underway, or to a login without root.
-void BlockLogin(Link& link);
+// Or its stand-in. False on Underway.
+bool LoginHasRoot(Link& link);
+// Call it once the block is reserved. It does nothing and returns false unless LoginHasRoot.
+// See also roots_requests.h.
+bool BlockLogin(Link& link);
+// For a way back, which is about to $set `user` in a blocked set. Returns it with the stand-in in
+// place of root, unless the stored user has root already.
+bson::Document AsBlocked(Link& link, bson::View user);
 // Gives every such user root again, if `may` still says so once they are listed.
 void UnblockLogins(Link& link, const std::function<bool()>& may);
 

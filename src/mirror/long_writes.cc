@@ -5,32 +5,9 @@
 
 namespace underway::mirror {
 
-std::vector<std::shared_ptr<const client::Topology>> LongWrites::Topologies(Link& source) {
-  constexpr auto kRedialPause = std::chrono::minutes(1);  // A failure may take seconds.
-  const bool may_dial = Clock::now() >= dial_at_;
-  std::vector topologies = {source.topology()};
-  client::Uri uri = source.topology()->uri();
-  if (std::exchange(uri.direct, true)) return topologies;
-  const bson::Document reply = source.Run("admin", Command("replSetGetConfig", 1).Finish());
-  const bson::View config = ToDocument(bson::Field(reply, "config"));
-  for (const bson::Element& each : ToArray(bson::Field(config, "members"))) {
-    const bson::View member = ToDocument(each);
-    if (!bson::IsTruthy(member["hidden"])) continue;
-    uri.hosts = {std::string(ToString(bson::Field(member, "host")))};
-    auto& topology = hidden_[uri.hosts.front()];
-    try {
-      if (!topology && may_dial) topology = std::make_shared<client::Topology>(uri);
-    } catch (const Error&) {  // It may be down, or out of this machine's reach.
-      dial_at_ = Clock::now() + kRedialPause;
-    }
-    if (topology) topologies.push_back(topology);
-  }
-  return topologies;
-}
-
 // A $merge shows as one short write after another, so only its id tells that it is long. A busy set
 // always has some write under way, and those that begin after the last look cannot be awaited.
-bool LongWrites::AreRunning(Link& source) {
+bool LongWrites::AreRunning(Link& source, Members& members) {
   constexpr auto kLongWrite = std::chrono::milliseconds(500);
   static const bson::Document kList = bson::FromJson(R"({
     "aggregate": 1, "cursor": {}, "pipeline": [
@@ -57,20 +34,19 @@ bool LongWrites::AreRunning(Link& source) {
     is_long |= is_first || seen_.contains(id) || !operation["builds"].missing();
   };
   // A follower runs a pipeline itself, and sends only short writes to the leader.
-  for (const auto& topology : Topologies(source)) {
-    client::Client hidden(topology);
-    client::Client& members = topology == source.topology() ? source : hidden;
-    const client::TopologyView view = topology->Current();
-    for (const client::Server& server : view.servers) {
-      if (server.role != client::Role::kFollower) continue;
-      try {
-        members.ForEachOn(server.address, "admin", kList, [&](bson::View operation) {
-          if (operation["builds"].missing()) note(server.address, operation);
-        });
-      } catch (const Error& error) {
-        // A delayed member may not know the user yet.
-        if (!client::MayRetry(error) && error.code() != Code::kAuthenticationFailed) throw;
-      }
+  for (const Member& member : members.Dial(source)) {
+    if (member.is_leader || !member.topology) continue;
+    client::Client hidden(member.topology);
+    try {
+      (member.is_hidden ? hidden : source)
+          .ForEachOn(member.address, "admin", kList, [&](bson::View operation) {
+            if (operation["builds"].missing()) note(member.address, operation);
+          });
+    } catch (const Error& error) {
+      // A delayed member may not know the user yet, or its roles.
+      if (!client::MayRetry(error) && error.code() != Code::kAuthenticationFailed &&
+          error.code() != Code::kUnauthorized)
+        throw;
     }
   }
   source.ForEach("admin", kList, [&](bson::View operation) { note("", operation); });

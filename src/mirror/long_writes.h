@@ -2,12 +2,11 @@
 // stops every database, so no scope applies.
 #pragma once
 
-#include <map>
 #include <set>
 #include <string>
 #include <utility>
 
-#include "mirror/link.h"
+#include "mirror/members.h"
 
 namespace underway::mirror {
 
@@ -15,16 +14,11 @@ class LongWrites {
  public:
   // Whether any may be running. Ask only before the block, since later every write waits for it.
   // With Underway there are none: see HasJobs.
-  bool AreRunning(Link& source);
+  bool AreRunning(Link& source, Members& members);
 
  private:
   using Operations = std::set<std::pair<std::string, int64_t>>;  // Members, and their ids.
 
-  // Those of the set, and of each member that `hello` leaves out.
-  std::vector<std::shared_ptr<const client::Topology>> Topologies(Link& source);
-
-  std::map<std::string, std::shared_ptr<const client::Topology>> hidden_;
-  Deadline dial_at_;
   Operations seen_;  // At the last look.
   Deadline look_at_;
 };

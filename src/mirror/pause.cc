@@ -4,6 +4,7 @@
 #include "mirror/cutover.h"
 #include "mirror/holds.h"
 #include "mirror/login.h"
+#include "mirror/roots_requests.h"
 
 namespace underway::mirror {
 namespace {
@@ -46,7 +47,7 @@ Pause::Refusal Pause::Prepare(const Control& control) {
 
 // Whoever ends a pause changes the record first, and then lifts what blocks there are. So either
 // the record shows that here, or the reservation is lifted and the block fails, however late it is.
-Pause::Refusal Pause::Block(const Control& control) {
+Pause::Refusal Pause::Block(const Control& control, Members& members) {
   WriteBlock block = control.SourceBlock(kPausing);
   block.limit_ms = control.longest_pause_ms;
   if (number_ == 0) {
@@ -58,7 +59,12 @@ Pause::Refusal Pause::Block(const Control& control) {
   }
   const Control now = Reload(target_, control.id);
   if (now.stage != Stage::kStopping || now.pauses != number_) return "it was called off";
-  BlockLogin(source_);
+  if (BlockLogin(source_)) {
+    const Deadline halfway = deadline_ - std::chrono::milliseconds(control.longest_pause_ms / 2);
+    if (Refusal why = AwaitRootsRequests(source_, members,
+                                         control.consents.contains(kUncheckedMembers), halfway))
+      return why;
+  }
   if (overdue()) return std::string(kPauseTooLong);
   const std::optional<uint64_t> time = SetBlock(source_, block, kReserved);
   if (!time) return WhyLifted();

@@ -5,6 +5,7 @@
 #include <string>
 #include <thread>
 
+#include "mirror/members.h"
 #include "mirror/writers.h"
 
 namespace underway::mirror {
@@ -20,7 +21,7 @@ class Pause {
   void Follow(const Control& control);
   // The three steps, in their order. Only after Seal may the record say kAgreed.
   Refusal Prepare(const Control& control);
-  Refusal Block(const Control& control);
+  Refusal Block(const Control& control, Members& members);
   Refusal Seal(const Control& control);
   // Call it after Block, once the source is known to have no job.
   void NoteStopped();

@@ -131,7 +131,7 @@ class Runner {
   }
 
   void StopSource() {
-    if (const auto refusal = pause_.Block(control_)) return GiveUp(*refusal);
+    if (const auto refusal = pause_.Block(control_, members_)) return GiveUp(*refusal);
     CopyWriteResults();
     if (HasJobs(source_, own_.SourceScope())) return GiveUp("a job began in the source just then");
     pause_.NoteStopped();
@@ -222,12 +222,12 @@ class Runner {
                                      copier_.differences() == 0 && indexer_.lasting_settled() &&
                                      copier_.has_fleeting();
     if (control_.stage == Stage::kComparing && ready && close && !definer_.awaits_output() &&
-        !HasJobs(source_, own_.SourceScope()) && !long_writes_.AreRunning(source_)) {
+        !HasJobs(source_, own_.SourceScope()) && !long_writes_.AreRunning(source_, members_)) {
       // That may take seconds, so it then looks for long writes again.
       if (Clock::now() >= prepared_until_) {
         if (const auto refusal = pause_.Prepare(control_)) return GiveUp(*refusal);
         prepared_until_ = Clock::now() + kPreparedFor;
-        if (long_writes_.AreRunning(source_)) return;
+        if (long_writes_.AreRunning(source_, members_)) return;
       }
       prepared_until_ = {};
       CopyWriteResults();
@@ -327,6 +327,7 @@ class Runner {
   Definer definer_;
   std::optional<Feed> feed_;
   std::optional<TargetWatch> target_watch_;
+  Members members_;
   LongWrites long_writes_;
   WriteResults write_results_;
   Deadline save_at_;

@@ -433,7 +433,12 @@ void PutBack(Link& target, const Adopted& adopted) {
   }
   if (adopted.indexes.empty() || target.HasMatch(ns, {})) return;  // An application uses it.
   Indexes indexes;
-  std::ranges::transform(adopted.indexes, std::back_inserter(indexes), ToCreate);
+  for (const bson::View index : adopted.indexes) {
+    bson::Builder create;
+    create.AddAll(ToCreate(index));
+    if (bson::IsTruthy(index["prepareUnique"])) create.Add("prepareUnique", true);
+    indexes.push_back(create.Finish());
+  }
   CreateIndexes(target, ns, "", indexes);
 }
 

@@ -126,7 +126,8 @@ void PutInMongoDb(Link& target, const std::vector<bson::Document>& users) {
   std::string statements;
   for (const bson::Document& user : users) {
     bson::Builder update(std::move(statements));
-    update.Open("q").Add("_id", user["_id"]).Close().Open("u").Add("$set", user);
+    update.Open("q").Add("_id", user["_id"]).Close();
+    update.Open("u").Add("$set", user);
     update.Open("$setOnInsert")
         .Add("userId", bson::Binary{auth::RandomUserId(), client::kUuidSubtype});
     statements = update.Close().Close().Add("upsert", true).FinishBytes();
@@ -218,6 +219,9 @@ std::vector<std::string> MatchUsers(Link& source, Link& target, const Control& c
   Record(steps, contents, save);
   for (const std::string& id : steps.drop) DropUser(target, id);
   if (!steps.put.empty()) {
+    if (control.guarded() && !target.set().is_underway) {
+      for (bson::Document& user : steps.put) user = AsBlocked(target, user);
+    }
     Put(target, steps.put);
     Record(PlanUsers(source, target, control, contents), contents, save);  // The new identities.
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "bson/compare.h"
+#include "mirror/login.h"
+#include "mirror/roots_requests.h"
 #include "mirror/schema.h"
 #include "mirror/users.h"
 
@@ -66,6 +68,14 @@ void CheckMongoDbSource(Link& source, const Control& control, std::vector<Obstac
                       *other),
           "Move all databases at once. If the rest needs no writes,");
     }
+  }
+  if (const auto hosts = UncheckableMembers(source); !hosts.empty() && LoginHasRoot(source)) {
+    add(kUncheckedMembers,
+        fmt::format(
+            "these members are delayed, or beyond a direct connection. A $merge on them under the "
+            "mirror's login could pass MongoDB's block after `mirror finish`, and be lost: {}",
+            fmt::join(hosts, ", ")),
+        "If no application uses that login on them,");
   }
   if (control.consents.contains(kUnblockedUsers)) return;
   if (const std::vector<std::string> users = UnblockedUsers(source); !users.empty()) {

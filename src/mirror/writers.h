@@ -9,6 +9,7 @@ namespace underway::mirror {
 inline constexpr const char* kBlockingOthers = "blocking-others";
 inline constexpr const char* kOpeningOthers = "opening-others";
 inline constexpr const char* kUnblockedUsers = "unblocked-users";
+inline constexpr const char* kUncheckedMembers = "unchecked-members";
 inline constexpr const char* kUnknownBlock = "unknown-block";
 inline constexpr const char* kLateLift = "late-lift";
 inline constexpr const char* kLateChange = "late-change";

@@ -140,6 +140,7 @@ def test_a_discard_leaves_what_the_target_had_under_the_same_names(make_set, mak
     new.create_collection("refunds", validator={"number": {"$gt": 0}})
     new.refunds.create_index("number", unique=True)
     new.refunds.create_index("at", expireAfterSeconds=60)
+    new.refunds.create_index("order", prepareUnique=True)  # KB1679
     before = contents(new)
     mirror = make_mirror(source, target).start().following()
     mirror.command("abort", "--discard", "--accept-data-loss")

@@ -1,13 +1,15 @@
 """MongoDB's block stops an application that shares the mirror's login too (KB1194)."""
 
+import contextlib
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from bson import decode_iter
-from harness import TIMEOUT
+from harness import TIMEOUT, wait_until
 from locked_set import key_flags
 from mirror_tools import BODY_OFFSET, assert_equal
-from mongodb import MongoSet
+from mongodb import WITH_FAIL_POINTS, MongoSet, fail_point
 from relay import relay
 from write_blocks import fails, lift_by_hand, writers
 
@@ -15,10 +17,14 @@ ROOT = [{"role": "root", "db": "admin"}]
 
 
 @pytest.fixture
-def old(make_set, tmp_path):
-    """Its client is the application."""
-    members = make_set(1, ["--keyFile", key_flags(tmp_path / "key")[1]], kind=MongoSet)
-    members.new_client().admin.command("createUser", "ops", pwd="x", roles=["root"])
+def old(make_set, tmp_path, request):
+    """Its client is the application. A parameter gives its size."""
+    size = getattr(request, "param", 1)
+    flags = ["--keyFile", key_flags(tmp_path / "key")[1], *WITH_FAIL_POINTS]
+    members = make_set(size, flags, kind=MongoSet)
+    members.new_client().admin.command(
+        "createUser", "ops", pwd="x", roles=["root"], writeConcern={"w": size}
+    )
     members.client_options |= {"username": "ops", "password": "x"}
     members.client.shop.c.insert_one({})
     return members
@@ -113,3 +119,81 @@ def test_a_login_that_passes_by_another_role_needs_consent(old, new, make_mirror
     old.client.admin.command("grantRolesToUser", "ops", roles=["restore"])
     mirror = make_mirror(old, new, uris=(with_login(old.uri), new.uri))
     assert "is lost: admin.ops\n" in fails(mirror, "check", "--no-users")
+
+
+def test_finish_waits_for_a_write_that_began_with_root(old, new, make_mirror):
+    """KB1675"""
+    writes, looks = [], []
+
+    def answer(request, forward):
+        command = next(decode_iter(request[BODY_OFFSET:]))
+        if command.get("update") == "system.users" and not writes:
+            writes.append(pool.submit(old.client.shop.c.update_one, {}, {"$set": {"paid": True}}))
+            reach()
+        elif writes and b"effectiveUsers" in request:
+            looks.append(command)
+            if len(looks) == 10:
+                held.close()
+        return forward(request)
+
+    with ThreadPoolExecutor() as pool, relay(old.members[0], answer) as address:
+        uris = (f"mongodb://ops:x@{address}/?directConnection=true", new.uri)
+        with (
+            contextlib.closing(make_mirror(old, new, uris=uris)) as mirror,
+            contextlib.ExitStack() as held,
+        ):
+            reach = held.enter_context(fail_point(old, "hangDuringBatchUpdate", nss="shop.c"))
+            mirror.start().following().finish()
+        assert writes[0].result().modified_count == 1
+    assert_equal(mirror)
+
+
+@pytest.mark.parametrize("old", [3], indirect=True)
+def test_finish_fails_while_a_member_still_gives_it_root(old, new, make_mirror):
+    """KB1676"""
+    mirror = make_mirror(old, new, uris=(with_login(old.uri), new.uri)).start().following()
+    lagging = old.followers()[0]
+    admin = lagging.new_client().admin
+    admin.command("fsync", lock=True)
+    try:
+        fails(mirror, "finish", "--max-pause-seconds", 4)
+        assert writers(old)
+    finally:
+        admin.command("fsyncUnlock")
+    mirror.finish()
+    roles = admin.command("connectionStatus")["authInfo"]["authenticatedUserRoles"]
+    assert ROOT[0] not in roles
+
+
+@pytest.mark.parametrize("old", [3], indirect=True)
+def test_a_delayed_member_needs_consent_and_then_holds_nothing_up(old, new, make_mirror):
+    """KB1676, KB1678"""
+    admin, delayed = old.client.admin, old.followers()[0]
+    admin.command("createUser", "mover", pwd="x", roles=[], writeConcern={"w": 3})
+    config = admin.command("replSetGetConfig")["config"]
+    config["members"][delayed.index] |= {"priority": 0, "hidden": True, "secondaryDelaySecs": 3600}
+    config["version"] += 1
+    wait_until(lambda: admin.command("replSetReconfig", config))
+    wait_until(lambda: delayed.client.admin.command("hello").get("hidden"))
+    admin.command("grantRolesToUser", "mover", roles=["root"])
+    uris = (f"mongodb://mover:x@{old.leader().address}/?replicaSet={old.name}", new.uri)
+    mirror = make_mirror(old, new, "--accept", "unblocked-users", uris=uris)
+    assert f"be lost: {delayed.address}\n" in fails(mirror, "check", *mirror.flags)
+    mirror.start("--accept", "unchecked-members").following().finish()
+    assert_equal(mirror)
+
+
+def test_a_way_back_gives_nobody_root_until_it_has_finished(old, new, make_mirror):
+    """KB1677"""
+    make_mirror(old, new, uris=(with_login(old.uri), new.uri)).start().following().finish()
+    old.client.admin.command("createUser", "other", pwd="x", roles=["root"])
+    back = make_mirror(new, old, uris=(new.uri, old.uri.replace("://", "://other:x@")))
+    back.start().following()
+    before = user(old)["credentials"]
+    new.client.admin.command("updateUser", "ops", pwd="x")  # It gets another salt.
+    new.client.admin.command("createUser", "fresh", pwd="x", roles=["root"])
+    back.wait_until(lambda: user(old)["credentials"] != before and user(old, "fresh"))
+    assert writers(old, new) == [new]
+    assert ROOT[0] not in user(old, "fresh")["roles"]
+    back.finish()
+    assert user(old)["roles"] == user(old, "fresh")["roles"] == ROOT

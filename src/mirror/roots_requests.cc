@@ -1,0 +1,114 @@
+#include "mirror/roots_requests.h"
+
+#include <set>
+#include <thread>
+
+#include "bson/fields.h"
+#include "bson/json.h"
+#include "mirror/writers.h"
+
+namespace underway::mirror {
+namespace {
+
+using namespace std::chrono_literals;
+using bson::Field;
+
+constexpr auto kPollInterval = 5ms;
+constexpr auto kLongestWithConsent = 1s;  // Enough for a member that keeps up.
+
+// The login's requests, but for those that are known to write no documents.
+bson::Document ListCommand(const client::Uri& uri) {
+  static const bson::Document kMayWrite = bson::FromJson(R"({"$match": {"$or": [
+    {"command.pipeline.$merge": {"$exists": true}},
+    {"command.pipeline.$out": {"$exists": true}},
+    {"cursor.originatingCommand.pipeline.$merge": {"$exists": true}},
+    {"cursor.originatingCommand.pipeline.$out": {"$exists": true}},
+    {"$nor": [
+      {"op": "getmore"},
+      {"command.aggregate": {"$exists": true}}, {"command.find": {"$exists": true}},
+      {"command.count": {"$exists": true}}, {"command.distinct": {"$exists": true}},
+      {"command.hello": {"$exists": true}}, {"command.isMaster": {"$exists": true}},
+      {"command.ismaster": {"$exists": true}},
+      {"command.setUserWriteBlockMode": {"$exists": true}}]}]}})");
+  bson::Builder list = Command("aggregate", 1);
+  list.Add("cursor", bson::View()).OpenArray("pipeline");
+  list.PushOpen().Open("$currentOp").Add("allUsers", true).Close().Close();
+  list.PushOpen().Open("$match").Add("active", true).Open("opid").Add("$exists", true).Close();
+  list.Open("effectiveUsers").Open("$elemMatch").Add("user", uri.user).Add("db", uri.auth_database);
+  list.Close().Close().Close().Close().Push(kMayWrite);
+  return list.PushOpen().Open("$project").Add("opid", 1).Close().Close().Close().Finish();
+}
+
+struct Progress {
+  bool is_done() const { return has_applied && requests.empty(); }
+
+  std::optional<client::Client> own_client;  // For a hidden member.
+  bool has_applied = false;
+  std::set<int64_t> requests;  // Still running, of those that may have begun before that.
+};
+
+// False if it did not answer.
+bool Look(Link& mongodb, const Member& member, uint64_t time, Progress& progress) try {
+  if (!member.topology) return false;
+  if (member.topology != mongodb.topology() && !progress.own_client)
+    progress.own_client.emplace(member.topology);
+  client::Client& client = progress.own_client ? *progress.own_client : mongodb;
+  const bson::Document hello = client.RunOn(member.address, "admin", Command("hello", 1).Finish());
+  const bson::View last = ToDocument(Field(ToDocument(Field(hello, "lastWrite")), "opTime"));
+  const bool has_applied =
+      last["ts"].is(bson::Type::kTimestamp) && last["ts"].AsTimestamp() >= time;
+  std::set<int64_t> requests;
+  client.ForEachOn(member.address, "admin", ListCommand(mongodb.topology()->uri()),
+                   [&](bson::View request) {
+                     const int64_t id = ToInteger(Field(request, "opid"));
+                     if (!progress.has_applied || progress.requests.contains(id))
+                       requests.insert(id);
+                   });
+  progress.requests = std::move(requests);
+  progress.has_applied |= has_applied;
+  return true;
+} catch (const Error&) {  // A member that lags may not even know the user.
+  return false;
+}
+
+}  // namespace
+
+std::optional<std::string> AwaitRootsRequests(Link& mongodb, Members& members, bool consents,
+                                              Deadline deadline) {
+  const uint64_t time = mongodb.CommittedTime();
+  const Deadline excused_at =
+      consents ? std::min(deadline, Clock::now() + kLongestWithConsent) : kNoDeadline;
+  for (std::map<std::string, Progress> all;; std::this_thread::sleep_for(kPollInterval)) {
+    const Deadline now = Clock::now();
+    std::optional<std::string> why;
+    for (const Member& member : members.Dial(mongodb)) {
+      Progress& progress = all[member.host];
+      if (progress.is_done()) continue;
+      if (Look(mongodb, member, time, progress) && progress.has_applied) {
+        if (progress.is_done()) continue;
+        why = fmt::format(
+            "a request under the mirror's login is still running on {}, with the opid {}, and "
+            "MongoDB's block would not stop it. Let it end, or give applications other users",
+            member.host, *progress.requests.begin());
+      } else if (!why && now < excused_at) {
+        why = fmt::format(
+            "the member {} lags or does not answer, so a $merge there under the mirror's login "
+            "could pass MongoDB's block. Let it catch up. If no application uses that login there, "
+            "give --accept {}",
+            member.host, kUncheckedMembers);
+      }
+    }
+    if (!why || now >= deadline) return why;
+  }
+}
+
+std::vector<std::string> UncheckableMembers(Link& mongodb) {
+  std::vector<std::string> hosts;
+  for (const Member& member : ListMembers(mongodb)) {
+    if (member.is_delayed || (mongodb.topology()->uri().direct && !member.is_leader))
+      hosts.push_back(member.host);
+  }
+  return hosts;
+}
+
+}  // namespace underway::mirror

@@ -1,0 +1,22 @@
+// Waits until BlockLogin holds for every request in a MongoDB set.
+//
+// A member decides whether a request passes the block as that request begins, by its own copy of
+// the user. A follower's $merge takes that pass to the leader.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "mirror/members.h"
+
+namespace underway::mirror {
+
+// Call it after BlockLogin. It says what may still write as root at `deadline`. With `consents`,
+// that is never a member which lags or cannot be asked.
+std::optional<std::string> AwaitRootsRequests(Link& mongodb, Members& members, bool consents,
+                                              Deadline deadline);
+
+// The members for which that wait would be in vain, by the configuration and the URI.
+std::vector<std::string> UncheckableMembers(Link& mongodb);
+
+}  // namespace underway::mirror
