@@ -17,6 +17,7 @@ constexpr std::string_view kKey = "pause";
 struct Hold {
   WriteBlock block;
   uint64_t stood_at = 0;  // A cluster time up to which the mode has stayed on. 0 until it is on.
+  uint64_t made_at = 0;   // A cluster time.
 };
 
 struct Request {
@@ -35,6 +36,12 @@ struct Ledger {
   }
   void ForgetRequestsFor(std::string_view name) {
     std::erase_if(unanswered, [&](auto& each) { return each.block && each.block->name == name; });
+  }
+  // Their mirrors may have died. One that has not only fails its finish.
+  bool EraseReservations(uint64_t made_before = UINT64_MAX) {
+    return std::erase_if(holds, [&](const Hold& hold) {
+             return IsReservation(hold.block) && hold.made_at < made_before;
+           }) != 0;
   }
   int64_t CountNeedingMode() const {
     return std::ranges::count_if(holds, std::not_fn(IsReservation), &Hold::block);
@@ -60,6 +67,7 @@ struct Ledger {
 void Fields(Hold& hold, auto&& field) {
   field("block", hold.block);
   field("stoodAt", hold.stood_at);
+  field("madeAt", hold.made_at);
 }
 
 void Fields(Request& request, auto&& field) {
@@ -222,7 +230,7 @@ std::optional<uint64_t> Set(Link& link, const WriteBlock& block, int64_t if_epoc
     Hold* hold = ledger.Find(block.name);
     const int64_t epoch = hold != nullptr ? hold->block.epoch : kNoBlock;
     if (epoch != if_epoch && epoch != block.epoch) return Verdict::kRefuse;
-    if (hold == nullptr) hold = &ledger.holds.emplace_back();
+    if (hold == nullptr) hold = &ledger.holds.emplace_back(Hold{.made_at = ledger.now});
     const bool seals = IsUnsealed(hold->block) && !IsUnsealed(block);
     if ((!IsUnsealed(block) && hold->stood_at == 0) || (seals && ledger.AwaitsLift()))
       return Verdict::kRefuse;
@@ -251,7 +259,9 @@ bool Lift(Link& link, const WriteBlock& block) {
 // If another process has just lifted the mode, the write waits for a majority to have that.
 void LiftAll(Link& link, const std::function<bool(const std::vector<WriteBlock>&)>& may) {
   ChangeToLift(link, [&](Ledger& ledger) {
-    return ledger.mode_is_on && may(ledger.Blocks()) ? Verdict::kStoreAndSend : Verdict::kStore;
+    if (!ledger.mode_is_on || !may(ledger.Blocks())) return Verdict::kStore;
+    ledger.EraseReservations();
+    return Verdict::kStoreAndSend;
   });
 }
 
@@ -264,7 +274,11 @@ bool Stands(Link& link, const WriteBlock& block) {
 }
 
 void ReleaseLogins(Link& link) {
+  constexpr uint64_t kLongestReservation = uint64_t{600} << 32;  // Ten minutes.
   UnblockLogins(link, [&] {
+    Update(link, [](Ledger& ledger) {
+      return !ledger.mode_is_on && ledger.EraseReservations(ledger.now - kLongestReservation);
+    });
     const Ledger ledger = Load(link);
     return !ledger.mode_is_on && ledger.holds.empty();
   });

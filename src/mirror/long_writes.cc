@@ -36,9 +36,9 @@ bool LongWrites::AreRunning(Link& source, Members& members) {
   // A follower runs a pipeline itself, and sends only short writes to the leader.
   for (const Member& member : members.Dial(source)) {
     if (member.is_leader || !member.topology) continue;
-    client::Client hidden(member.topology);
+    client::Client apart(member.topology);
     try {
-      (member.is_hidden ? hidden : source)
+      (member.is_apart ? apart : source)
           .ForEachOn(member.address, "admin", kList, [&](bson::View operation) {
             if (operation["builds"].missing()) note(member.address, operation);
           });

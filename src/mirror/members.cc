@@ -18,8 +18,6 @@ void FindIn(const std::shared_ptr<const client::Topology>& topology, Member& mem
   }
 }
 
-}  // namespace
-
 std::vector<Member> ListMembers(Link& mongodb) {
   const bson::Document hello = mongodb.Run("admin", Command("hello", 1).Finish());
   const bson::Document reply = mongodb.Run("admin", Command("replSetGetConfig", 1).Finish());
@@ -29,29 +27,34 @@ std::vector<Member> ListMembers(Link& mongodb) {
     if (bson::IsTruthy(listed["arbiterOnly"])) continue;
     Member& member = members.emplace_back();
     member.host = ToString(Field(listed, "host"));
-    member.is_hidden = bson::IsTruthy(listed["hidden"]);
     member.is_delayed = bson::IsTruthy(listed["secondaryDelaySecs"]);
     member.is_leader = member.host == bson::Optional(hello, "me", bson::ToString);
     if (!mongodb.topology()->uri().direct) {
-      FindIn(mongodb.topology(), member);
+      member.is_apart = member.is_delayed || bson::IsTruthy(listed["hidden"]);
+      if (!member.is_apart) FindIn(mongodb.topology(), member);
     } else if (member.is_leader) {
       member.topology = mongodb.topology();
       member.address = mongodb.Leader();
+    } else {
+      member.is_apart = true;
     }
   }
   return members;
 }
+
+}  // namespace
 
 std::vector<Member> Members::Dial(Link& mongodb) {
   constexpr auto kRedialPause = std::chrono::minutes(1);  // A failure may take seconds.
   const bool may_dial = Clock::now() >= dial_at_;
   std::vector<Member> members = ListMembers(mongodb);
   client::Uri uri = mongodb.topology()->uri();
-  if (std::exchange(uri.direct, true)) return members;
+  uri.direct = true;
+  uri.set_name = mongodb.set().name;
   for (Member& member : members) {
-    if (!member.is_hidden) continue;
+    if (!member.is_apart) continue;
     uri.hosts = {member.host};
-    auto& topology = hidden_[member.host];
+    auto& topology = apart_[member.host];
     try {
       if (!topology && may_dial) topology = std::make_shared<client::Topology>(uri);
     } catch (const Error&) {  // It may be down, or out of this machine's reach.

@@ -11,24 +11,21 @@ namespace underway::mirror {
 
 struct Member {
   std::string host;  // As the set's configuration names it.
-  bool is_hidden = false;
   bool is_delayed = false;
+  bool is_apart = false;  // The link's own topology leaves it out.
   bool is_leader = false;
   // The way to ask it. There is no topology if it serves no reads, or is out of reach.
   std::shared_ptr<const client::Topology> topology;
   std::string address;
 };
 
-// It dials nobody, so the hidden ones have no topology.
-std::vector<Member> ListMembers(Link& mongodb);
-
 class Members {
  public:
-  // A URI with directConnection reaches only its own host.
+  // In spite of a URI's directConnection.
   std::vector<Member> Dial(Link& mongodb);
 
  private:
-  std::map<std::string, std::shared_ptr<const client::Topology>> hidden_;
+  std::map<std::string, std::shared_ptr<const client::Topology>> apart_;
   Deadline dial_at_;
 };
 

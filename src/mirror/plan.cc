@@ -368,9 +368,13 @@ Control TakeOver(Link& source, Link& target, const Plan& plan) {
 
 void TakeOverAgain(Link& target, Control& own) {
   own = Update(target, own.id, [&](Control& now) {
+    // Only this process renews its epoch, so an earlier attempt has lost its reply.
+    const bool is_renewed = now.epoch == own.epoch + 1 && now.renewed_epoch == now.epoch;
+    if (is_renewed) own.epoch = now.epoch;
     CheckOwner(own, now);
-    if (now.passed()) return false;
+    if (now.passed() || is_renewed) return false;
     BeginEpoch(now);
+    now.renewed_epoch = now.epoch;
     return true;
   });
   RequireTargetsBlock(target, own);

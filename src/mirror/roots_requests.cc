@@ -42,7 +42,7 @@ bson::Document ListCommand(const client::Uri& uri) {
 struct Progress {
   bool is_done() const { return has_applied && requests.empty(); }
 
-  std::optional<client::Client> own_client;  // For a hidden member.
+  std::optional<client::Client> own_client;  // For a member that is apart.
   bool has_applied = false;
   std::set<int64_t> requests;  // Still running, of those that may have begun before that.
 };
@@ -50,8 +50,7 @@ struct Progress {
 // False if it did not answer.
 bool Look(Link& mongodb, const Member& member, uint64_t time, Progress& progress) try {
   if (!member.topology) return false;
-  if (member.topology != mongodb.topology() && !progress.own_client)
-    progress.own_client.emplace(member.topology);
+  if (member.is_apart && !progress.own_client) progress.own_client.emplace(member.topology);
   client::Client& client = progress.own_client ? *progress.own_client : mongodb;
   const bson::Document hello = client.RunOn(member.address, "admin", Command("hello", 1).Finish());
   const bson::View last = ToDocument(Field(ToDocument(Field(hello, "lastWrite")), "opTime"));
@@ -104,9 +103,8 @@ std::optional<std::string> AwaitRootsRequests(Link& mongodb, Members& members, b
 
 std::vector<std::string> UncheckableMembers(Link& mongodb) {
   std::vector<std::string> hosts;
-  for (const Member& member : ListMembers(mongodb)) {
-    if (member.is_delayed || (mongodb.topology()->uri().direct && !member.is_leader))
-      hosts.push_back(member.host);
+  for (const Member& member : Members().Dial(mongodb)) {
+    if (member.is_delayed || (member.is_apart && !member.topology)) hosts.push_back(member.host);
   }
   return hosts;
 }

@@ -16,7 +16,7 @@ namespace underway::mirror {
 std::optional<std::string> AwaitRootsRequests(Link& mongodb, Members& members, bool consents,
                                               Deadline deadline);
 
-// The members for which that wait would be in vain, by the configuration and the URI.
+// The members for which that wait would be in vain: the delayed, and those apart and out of reach.
 std::vector<std::string> UncheckableMembers(Link& mongodb);
 
 }  // namespace underway::mirror

@@ -20,6 +20,7 @@ void Fields(Control& control, auto&& field) {
   field("leftOut", control.left_out);
   field("returns", control.returns);
   field("epoch", control.epoch);
+  field("renewedEpoch", control.renewed_epoch);
   field("stage", control.stage);
   field("comparisons", control.comparisons);
   field("pauses", control.pauses);

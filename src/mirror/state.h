@@ -60,6 +60,7 @@ struct Control {
   decltype(Scope::except) left_out;  // Those of its exceptions that are the source's own.
   bool returns = false;              // It is the way back of another mirror.
   int64_t epoch = 0;                 // Of the one process that may write to the target.
+  int64_t renewed_epoch = 0;         // The last that TakeOverAgain began.
   Stage stage = Stage::kRunning;
   int64_t comparisons = 0;  // How often the stage has become kComparing,
   int64_t pauses = 0;       // and kStopping.

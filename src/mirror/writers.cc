@@ -69,11 +69,13 @@ void CheckMongoDbSource(Link& source, const Control& control, std::vector<Obstac
           "Move all databases at once. If the rest needs no writes,");
     }
   }
-  if (const auto hosts = UncheckableMembers(source); !hosts.empty() && LoginHasRoot(source)) {
+  const bool asks = !control.consents.contains(kUncheckedMembers) && LoginHasRoot(source);
+  if (const auto hosts = asks ? UncheckableMembers(source) : std::vector<std::string>();
+      !hosts.empty()) {
     add(kUncheckedMembers,
         fmt::format(
-            "these members are delayed, or beyond a direct connection. A $merge on them under the "
-            "mirror's login could pass MongoDB's block after `mirror finish`, and be lost: {}",
+            "these members are delayed or out of reach. A $merge on them under the mirror's login "
+            "could pass MongoDB's block after `mirror finish`, and be lost: {}",
             fmt::join(hosts, ", ")),
         "If no application uses that login on them,");
   }

@@ -225,3 +225,28 @@ def test_an_underway_target_refuses_a_change_that_was_sent_again(make_set, make_
             assert ask(target.members[0], command, command.pop("$db")).get("code") == BLOCKED
             mirror.finish()
     assert_equal(mirror)
+
+
+def test_run_knows_its_own_next_epoch_after_losing_that_reply_too(make_set, make_mirror):
+    """KB1682"""
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    changes, renewals = [], []
+
+    def answer(request, forward):
+        command = next(decode_iter(request[BODY_OFFSET:]))
+        if command.get("create") == "c" and not changes:
+            return changes.append(command)
+        reply = forward(request)
+        if changes and "update" in command and b"longestPause" in request:
+            renewals.append((command["lsid"], command["txnNumber"]))
+            if renewals[-1] == renewals[0]:  # However often it is sent.
+                return None
+        return reply
+
+    with relay(target.members[0], answer) as address:
+        uri = f"mongodb://{address}/?directConnection=true&serverSelectionTimeoutMS=5000"
+        with contextlib.closing(make_mirror(source, target, uris=(source.uri, uri))) as mirror:
+            mirror.start().following()
+            source.client.shop.c.insert_one({})
+            mirror.wait_until(target.client.shop.c.find_one).finish()
+    assert_equal(mirror)

@@ -184,7 +184,7 @@ def test_a_finish_waits_for_what_mongodbs_block_would_cut_short(make_set, make_m
     assert_equal(mirror)
 
 
-@pytest.mark.parametrize("where", ["getMore", "follower", "hidden"])
+@pytest.mark.parametrize("where", ["getMore", "follower", "hidden", "delayed", "direct"])
 def test_so_does_it_for_a_merge_that_the_leader_does_not_show(make_set, make_mirror, where):
     """KB1257"""
     source, target = make_set(2, WITH_FAIL_POINTS, kind=MongoSet), make_set(1, name="new")
@@ -192,18 +192,24 @@ def test_so_does_it_for_a_merge_that_the_leader_does_not_show(make_set, make_mir
     source.client.shop.c.insert_many({"_id": n} for n in range(10))
     source.wait_until_caught_up()
     uri = source.uri
-    if where == "hidden":  # KB1633
+    apart = {  # KB1633, KB1680
+        "hidden": {"hidden": True},
+        "delayed": {"secondaryDelaySecs": 1, "votes": 0},
+    }.get(where)
+    if apart:
         config = source.client.admin.command("replSetGetConfig")["config"]
-        config["members"][member.index] |= {"priority": 0, "hidden": True}
+        config["members"][member.index] |= {"priority": 0} | apart
         config["version"] += 1
         wait_until(lambda: source.client.admin.command("replSetReconfig", config))
-        wait_until(lambda: member.client.admin.command("hello").get("hidden"))
+        wait_until(lambda: member.client.admin.command("hello").get("passive"))
         uri = f"mongodb://{source.leader().address}/?replicaSet={source.name}"
+    if where == "direct":
+        uri = f"mongodb://{source.leader().address}/?directConnection=true"
     mirror = make_mirror(source, target, uris=(uri, target.uri)).start().following()
 
     def merge():
         shop, stages = member.new_client().shop, [{"$set": {"fee": 1}}, {"$merge": "c"}]
-        if where == "hidden":  # PyMongo gives such a member no sessions.
+        if apart:  # PyMongo gives such a member no sessions.
             command = {"aggregate": "c", "pipeline": stages, "cursor": {}}
             assert ask(member, command | {"$readPreference": {"mode": "nearest"}}, "shop")["ok"]
             return

@@ -1,12 +1,13 @@
 """MongoDB's block stops an application that shares the mirror's login too (KB1194)."""
 
 import contextlib
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from bson import decode_iter
-from harness import TIMEOUT, wait_until
+from bson import Int64, decode_iter
+from harness import BINARY, TIMEOUT, wait_until
 from locked_set import key_flags
 from mirror_tools import BODY_OFFSET, assert_equal
 from mongodb import WITH_FAIL_POINTS, MongoSet, fail_point
@@ -197,3 +198,39 @@ def test_a_way_back_gives_nobody_root_until_it_has_finished(old, new, make_mirro
     assert ROOT[0] not in user(old, "fresh")["roles"]
     back.finish()
     assert user(old)["roles"] == user(old, "fresh")["roles"] == ROOT
+
+
+@pytest.mark.parametrize("lift", ["way back", "abort"])
+def test_a_dead_mirrors_reservation_does_not_keep_root_away(old, new, make_set, make_mirror, lift):
+    """KB1681"""
+    before, lost = user(old), make_set(1, name="lost")
+
+    def answer(request, forward):
+        if "createRole" in next(decode_iter(request[BODY_OFFSET:])):
+            dead.kill()
+            lost.members[0].kill()
+            reserved.set()
+            return None
+        return forward(request)
+
+    reserved = threading.Event()
+    with relay(old.members[0], answer) as address:
+        uris = (f"mongodb://ops:x@{address}/?directConnection=true", lost.uri)
+        dead = make_mirror(old, lost, uris=uris).start().following()
+        asks = [BINARY, "mirror", "finish", *dead.ends, "--max-pause-seconds", str(TIMEOUT)]
+        with subprocess.Popen(asks) as finish:
+            reserved.wait(TIMEOUT)
+            finish.kill()
+    assert reserved.is_set()
+    uris = (with_login(old.uri), new.uri)
+    mirror = make_mirror(old, new, uris=uris).start().following()
+    if lift == "way back":
+        mirror.finish()
+        make_mirror(new, old, uris=uris[::-1]).start().following().finish()
+    else:
+        long_ago = {"$set": {"holds.0.madeAt": Int64(1)}}
+        assert old.client.admin.underway_mirror.update_one({"_id": "pause"}, long_ago).matched_count
+        with fail_point(old, "failCommand", failCommands=["setUserWriteBlockMode"], errorCode=13):
+            fails(mirror, "finish")
+        mirror.command("abort")
+    assert user(old) == before
