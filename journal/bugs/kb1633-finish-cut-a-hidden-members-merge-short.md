@@ -4,6 +4,6 @@ A model-run test of the fix for [KB1257](kb1257-finish-cut-mongodbs-statements-s
 
 **Cause.** The search for long writes asked only the members that `hello` lists.
 
-**Fix.** It also asks the hidden ones of the set's configuration, if they answer. A URI with `directConnection` still reaches only its own host.
+**Fix.** It also asks the hidden ones of the set's configuration, if they answer. That left out [two more kinds of member](kb1680-merge-on-an-unlisted-member.md).
 
 **Test.** `test_so_does_it_for_a_merge_that_the_leader_does_not_show[hidden]` in `mirrors/test_outdated_knowledge.py`.

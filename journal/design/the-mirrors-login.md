@@ -22,6 +22,8 @@ MongoDB lets a request say `mayBypassWriteBlocking` if its user has the right `i
 
 - The exchange comes between the block's reservation and the block. It writes a new mark into the user's document. Root comes back by compare-and-set on that mark, and only if the set had no hold after the mark was read.
   So a return that is held up in the network cannot undo a later finish.
+- The block waits until the exchange holds on every member and for every running request. The first version wrongly took a majority's word for that
+  ([KB1675](../bugs/kb1675-running-write-kept-root.md), [KB1676](../bugs/kb1676-lagging-member-kept-root.md)).
 - A kill or a lift by hand can leave the stand-in in place. It has all of root's other rights, and the next lift by a mirror ends it.
 - The user also gets `userAdminAnyDatabase`, so that dropping the custom role locks nobody out. The mirror never drops that role, since MongoDB would take it from a user that another mirror had just given it to.
 - The mirror lists users as they would be with `root`, so the stand-in never travels to another set. A dump of MongoDB's users does hold it, as a custom role.

@@ -197,6 +197,10 @@ std::vector<std::string> StringsIn(bson::View document, std::string_view field) 
 uint64_t OperationTime(bson::View reply) { return TimestampOrZero(reply["operationTime"]); }
 
 void ClusterClock::Observe(bson::View reply) {
+  // A set that has taken another's addresses would never know that key.
+  if (const bson::Value code = reply["code"];
+      code.is(bson::Type::kInt32) && code.AsInt32() == static_cast<int32_t>(kKeyNotFound))
+    return signed_.clear();
   const auto seen = bson::Optional(reply, "$clusterTime", bson::ToDocument);
   const uint64_t time = seen ? TimestampOrZero((*seen)["clusterTime"]) : 0;
   if (time <= time_) return;

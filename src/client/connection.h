@@ -78,9 +78,13 @@ void ThrowIfFailed(bson::View reply);
 // The same, but not a statement's.
 void ThrowIfCommandFailed(bson::View reply);
 
-// Whether a driver would send the request again.
+// MongoDB cannot check the request's $clusterTime, as when it has just started, and has not run it.
+inline constexpr Code kKeyNotFound{211};
+
+// Whether the request may be sent again.
 inline bool MayRetry(const Error& error) {
-  return IsRetryable(error.code()) || error.code() == Code::kReadConcernMajorityNotAvailableYet;
+  return IsRetryable(error.code()) || error.code() == Code::kReadConcernMajorityNotAvailableYet ||
+         error.code() == kKeyNotFound;
 }
 
 // Readers of a field that may be absent.
@@ -96,9 +100,9 @@ class ClusterClock {
   void Observe(bson::View reply);
 
   uint64_t time() const { return time_; }
-  // Missing until a reply has carried one.
+  // Missing until a reply has carried one, and after kKeyNotFound until one has a later time.
   bson::Value gossip() const {
-    return time_ == 0 ? bson::Value() : bson::View(signed_).AsDocument();
+    return signed_.empty() ? bson::Value() : bson::View(signed_).AsDocument();
   }
 
  private:

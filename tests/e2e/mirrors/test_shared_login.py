@@ -11,7 +11,7 @@ from harness import BINARY, TIMEOUT, wait_until
 from locked_set import key_flags
 from mirror_tools import BODY_OFFSET, assert_equal
 from mongodb import WITH_FAIL_POINTS, MongoSet, fail_point
-from relay import relay
+from relay import relay, reply_to
 from write_blocks import fails, lift_by_hand, writers
 
 ROOT = [{"role": "root", "db": "admin"}]
@@ -234,3 +234,25 @@ def test_a_dead_mirrors_reservation_does_not_keep_root_away(old, new, make_set, 
             fails(mirror, "finish")
         mirror.command("abort")
     assert user(old) == before
+
+
+def test_run_waits_for_a_member_that_has_not_loaded_its_signing_keys(old, new, make_mirror):
+    """KB1683"""
+    restarted, refused = threading.Event(), set()
+
+    def answer(request, forward):
+        command = next(decode_iter(request[BODY_OFFSET:]))
+        verb = next(iter(command))
+        if restarted.is_set() and "$clusterTime" in command and verb not in refused:
+            refused.add(verb)
+            return reply_to(request, {"ok": 0.0, "code": 211, "errmsg": "No keys found for HMAC"})
+        return forward(request)
+
+    with relay(old.members[0], answer) as address:
+        uris = (f"mongodb://ops:x@{address}/?directConnection=true", new.uri)
+        with contextlib.closing(make_mirror(old, new, uris=uris)) as mirror:
+            mirror.start().following()
+            restarted.set()
+            mirror.wait_until(lambda: "getMore" in refused)
+            old.client.shop.d.insert_one({})
+            mirror.wait_until(new.client.shop.d.find_one)
