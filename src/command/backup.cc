@@ -92,7 +92,7 @@ void ReadLog(Call& call) {
         std::min<size_t>(call.arguments().Count("offset").value_or(0), bytes.size()));
     reply.Add("history", snapshot.HistoryIdAt(after + 1)).Add("checksum", Checksum(bytes));
     reply.Add("more", after + entries.size() < snapshot.position());
-    if (replica.clock().known()) reply.Add("setTime", replica.clock().NowMillis());
+    if (replica.clock().known()) reply.Add("setTime", replica.clock().MedianMillis());
     reply.Add("partial", rest.size() > kLogPartBytes);
     reply.Add("data", bson::Binary{rest.substr(0, kLogPartBytes)});
   } catch (const Error& error) {

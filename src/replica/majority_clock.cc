@@ -48,7 +48,7 @@ void MajorityClock::Hear(const MemberId& member, int64_t wall_ms, LocalTime now,
 
   // It counts anew from a time that is reached, or from clocks that have gone back since.
   const int64_t reached_ms = known_ ? ReachedMillis(now) : -kNoBound;
-  kept.passed_ms = std::min({std::max(passed_ms, reached_ms), now.wall_ms, NowMillis(now)});
+  kept.passed_ms = std::min(std::max(passed_ms, reached_ms), BackedMillis(now));
   if (known_ && kept.passed_ms != passed_ms) {
     kept.reached_from_steady_ms = kept.passed_ms - now.steady_ms;
     kept.reached_from_wall_ms = kept.passed_ms - wall_ms;
@@ -107,12 +107,20 @@ int64_t MajorityClock::ReachedMillis(LocalTime now) const {
 }
 
 int64_t MajorityClock::PassedMillis(LocalTime now) const {
-  return std::max(ReachedMillis(now), std::min({passed_ms_.load(), now.wall_ms, NowMillis(now)}));
+  return std::max(ReachedMillis(now), std::min(passed_ms_.load(), BackedMillis(now)));
+}
+
+int64_t MajorityClock::BackedMillis(LocalTime now) const {
+  return std::min(now.wall_ms, now.steady_ms + reached_with_own_);
 }
 
 // The others' silence must not hold dates back, so their upper bound has no ceiling.
 int64_t MajorityClock::NowMillis(LocalTime now) const {
   return Bounded(now, Carried(now, earliest_median_), now.steady_ms + latest_median_);
+}
+
+int64_t MajorityClock::MedianMillis(LocalTime now) const {
+  return Bounded(now, now.steady_ms + earliest_median_, now.steady_ms + latest_median_);
 }
 
 int64_t MajorityClock::StampMillis(int64_t last_ms, int64_t elapsed_ms, LocalTime now) const {

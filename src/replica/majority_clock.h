@@ -44,6 +44,8 @@ class MajorityClock {
   // The best guess: the median of this member's clock and those that it has heard. In a tie it is
   // the later one, since a document with too early a date would expire too soon.
   int64_t NowMillis(LocalTime now = LocalTime::Now()) const;
+  // Likewise, but it never stands still while the others are silent, so it may be too late.
+  int64_t MedianMillis(LocalTime now = LocalTime::Now()) const;
   // The time for the stamp that comes `elapsed_ms` after `last_ms`. That is ReachedMillis, unless a
   // clock is far behind that stamp, and so is wrong. Then it moves toward NowMillis, at no more
   // than twice the steady clock's pace, since that time may be wrong too.
@@ -70,6 +72,9 @@ class MajorityClock {
 
   void Rank();
   void RankPassed();
+  // What this member's clock and enough others for a majority show, if each has gone on since it
+  // was last heard.
+  int64_t BackedMillis(LocalTime now) const;
   int64_t Carried(LocalTime now, int64_t offset_ms) const;
 
   std::vector<MemberId> others_;

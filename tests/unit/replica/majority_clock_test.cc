@@ -84,6 +84,34 @@ TEST(MajorityClock, ATimeThatAMajorityHasTakenBackIsNotCarriedOn) {
   }
 }
 
+TEST(MajorityClock, HalfOfTheClocksCannotCarryATimeOn) {
+  MajorityClock clock;
+  clock.SetVoters({"b", "c", "d"});
+  for (int64_t ms = 0; ms < 10'000; ms += 200) {
+    const LocalTime now{kTrue + kDay + ms, ms};
+    clock.Hear("b", now.wall_ms, now);
+    clock.Hear("c", ms < 2000 ? now.wall_ms : kTrue + ms, now);
+    clock.Hear("d", kTrue + ms, now);
+  }
+  EXPECT_LE(clock.PassedMillis({kTrue + kDay + 10'000, 10'000}), kTrue + 10'000);
+}
+
+TEST(MajorityClock, ANewVoterDoesNotCarryOnTheTimeOfASetOfOne) {
+  MajorityClock clock;
+  clock.SetVoters({});
+  clock.Hear("b", kTrue, {kTrue + kDay, 0});
+  clock.SetVoters({"b"});
+  clock.Hear("b", kTrue + 200, {kTrue + kDay + 200, 200});
+  EXPECT_EQ(clock.PassedMillis({kTrue + kDay + 200, 200}), kTrue + 200);
+}
+
+TEST(MajorityClock, TheMedianGoesOnBesideASlowClockWhileTheOthersAreSilent) {
+  MajorityClock clock;
+  clock.SetVoters({"b", "c"});
+  for (const char* member : {"b", "c"}) clock.Hear(member, kTrue, {kTrue - kDay, 0});
+  EXPECT_EQ(clock.MedianMillis({kTrue - kDay + 9000, 9000}), kTrue + 9000);
+}
+
 TEST(MajorityClock, TheTimeIsInDoubtUntilClocksThatWentBackAreBelieved) {
   MajorityClock clock;
   clock.SetVoters({"b", "c"});
