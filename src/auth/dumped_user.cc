@@ -49,6 +49,18 @@ std::string AsVersion4(std::string id) {
 
 std::string RandomUserId() { return AsVersion4(RandomBytes(kIdBytes)); }
 
+std::string RandomUserIdOfUnderway() {
+  std::string id = RandomUserId();
+  id[6] = static_cast<char>(id[6] ^ 0xc0);  // Version 8, which is for a vendor's own use.
+  return id;
+}
+
+bool MayBeOfEarlierRelease(bson::View dumped) {
+  const bson::Value credentials = dumped["credentials"];
+  return dumped[kOwnRolesField].missing() && credentials.type() == bson::Type::kDocument &&
+         credentials.AsView()["SCRAM-SHA-1"].missing();
+}
+
 bool MayBeOfMongoDb(bson::View dumped) {
   if (!dumped[kOwnRolesField].missing()) return !IsTruthy(dumped[kOwnRolesField]);
   const std::string id(bson::Optional(dumped, "userId", bson::ToBinary).value_or(""));

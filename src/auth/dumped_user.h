@@ -19,9 +19,13 @@ inline constexpr std::string_view kInactiveRolesField = "inactiveRoles";
 
 // As MongoDB makes them: a UUID of version 4.
 std::string RandomUserId();
+// Never of version 4. It is for a user that an earlier release may dump, which adds no mark.
+std::string RandomUserIdOfUnderway();
 // Whether it may be a user of MongoDB. Releases before 0.6.1 mark no dump, but all bits of their
 // ids are random, so only one in 64 of their users looks like MongoDB's.
 bool MayBeOfMongoDb(bson::View dumped);
+// Whether a release before 0.6.1 can have dumped it.
+bool MayBeOfEarlierRelease(bson::View dumped);
 
 bson::Document Dump(const User& user);
 // All but its uuid and extras. Throws if it has `customData`, a role that Underway lacks, or

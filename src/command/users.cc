@@ -139,10 +139,15 @@ void CheckUserCount(size_t count) {
   if (count > kMaxUsers) Fail(Code::kIllegalOperation, "a set has at most {} users", kMaxUsers);
 }
 
+std::string NewUserId(const Call& call) {
+  const bool all_mark_dumps = call.member().replica().AllMembersRead(kSetVersion8);
+  return all_mark_dumps ? auth::RandomUserId() : auth::RandomUserIdOfUnderway();
+}
+
 void AddUser(Call& call, bool first) {
   User user{.database = std::string(call.request().database),
             .name = std::string(ToString(call.request().body.front())),
-            .uuid = auth::RandomUserId(),
+            .uuid = NewUserId(call),
             .roles = ParseRoles(call)};
   const size_t users = call.snapshot()->catalog().users.size();
   if (!first) RequireControl(call, user);
@@ -262,6 +267,16 @@ void ForEachDumped(const store::CollectionView* collection, std::string_view dat
   }
 }
 
+// A dump has one source, so one user that cannot be MongoDB's speaks for the others.
+bool IsOfEarlierRelease(const store::CollectionView* users, std::string_view database) {
+  bool any_must = false, all_may = true;
+  ForEachDumped(users, database, [&](bson::View user) {
+    any_must |= !auth::MayBeOfMongoDb(user);
+    all_may &= auth::MayBeOfEarlierRelease(user);
+  });
+  return any_must && all_may;
+}
+
 struct DumpedUsers {
   std::map<std::string, User> by_id;
   std::optional<Error> error;
@@ -282,7 +297,9 @@ DumpedUsers ReadDumped(const store::CollectionView* users, const store::Collecti
     dumped.by_id[User::Id(user.database, user.name)] = user;
     CheckUserCount(dumped.by_id.size());
   };
-  const RolesListed listed = has_roles ? RolesListed(database) : std::nullopt;
+  // Underway has no custom roles, so none are missing from its dumps.
+  const RolesListed listed =
+      has_roles || IsOfEarlierRelease(users, database) ? RolesListed(database) : std::nullopt;
   ForEachDumped(users, database, [&](bson::View user) { add(user, listed); });
   for (const bson::Element& user : given)
     add(ToDocument(user), database);  // A mirror has judged them.
@@ -369,7 +386,7 @@ void MergeUsers(Call& call, DumpedUsers dumped) {
   }
   CheckUserCount(kept + dumped.by_id.size());
   for (auto& [id, user] : dumped.by_id) {
-    user.uuid = auth::RandomUserId();
+    user.uuid = NewUserId(call);
     changes.push_back({.id = id, .record = RecordOf(call, user)});
   }
   if (changes.empty()) return;

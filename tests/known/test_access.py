@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import uuid
 
 import bson
 from harness import wait_until
@@ -57,3 +58,14 @@ def test_a_custom_role_is_refused_for_a_user_that_came_from_underway(make_set):
     target.admin.tempusers.insert_one(dumped)
     merge = {"_mergeAuthzCollections": 1, "tempUsersCollection": "admin.tempusers", "db": "shop"}
     assert not target.admin.command(merge, check=False)["ok"]
+
+
+@known_bug("KB1696", "the only user of a dump of 0.6.0 is refused if its id looks like MongoDB's")
+def test_the_only_user_of_a_whole_dump_of_0_6_0_is_restored(make_set, release_0_6_0):
+    source, target = make_set(1, start=False), make_set(1).client
+    source.members[0].binary = release_0_6_0
+    source.start().client.admin.command("createUser", "boss", pwd="x", roles=["admin"])
+    one_in_64 = {"userId": bson.Binary.from_uuid(uuid.uuid4())}
+    target.admin.tempusers.insert_one(source.client.admin.system.users.find_one() | one_in_64)
+    merge = {"_mergeAuthzCollections": 1, "tempUsersCollection": "admin.tempusers", "db": ""}
+    assert target.admin.command(merge, check=False)["ok"]
