@@ -53,11 +53,16 @@ std::vector<Doubt> ClockWitness::Watch(const Batch& batch) {
   const int64_t most_ms = *batch.set_ms - batch.asked_ms;
   if (*offset_ms_ - most_ms > std::max(kToleranceMs, fell_ms_)) {
     fell_ms_ = *offset_ms_ - most_ms;
+    fell_from_offset_ms_ = *offset_ms_;
     fell_to_ms_ = *batch.set_ms;
   }
   offset_ms_ = std::min(*offset_ms_, most_ms);
   for (const Step& outage : outages) {
-    const Range times{outage.from_ms - fell_ms_ + 1, std::min(outage.from_ms, outage.to_ms)};
+    // Delayed messages can make a member tell too early a time, so the log must bear the fall out.
+    const int64_t most_fallen_ms = fell_from_offset_ms_ - (outage.to_ms - batch.answered_ms);
+    if (fell_ms_ == 0 || most_fallen_ms <= kToleranceMs) continue;
+    const int64_t fell_ms = std::min(fell_ms_, most_fallen_ms + kToleranceMs);
+    const Range times{outage.from_ms - fell_ms + 1, std::min(outage.from_ms, outage.to_ms)};
     if (times.earliest_ms <= times.latest_ms) doubts.push_back({times, Doubt::kPassedTwice});
   }
   if (has_time && !batch.more && clock_ms_ >= fell_to_ms_ - kToleranceMs) fell_ms_ = 0;

@@ -32,6 +32,7 @@ class ClockWitness {
   std::optional<int64_t> offset_ms_;
   // It has since gone back by this much, at a place that the log may not have come to yet.
   int64_t fell_ms_ = 0;
+  int64_t fell_from_offset_ms_ = 0;
   int64_t fell_to_ms_ = 0;
 };
 

@@ -1,0 +1,48 @@
+#include "archive/clock_witness.h"
+
+#include <gtest/gtest.h>
+
+#include "effect/entry.h"
+
+namespace underway::archive {
+namespace {
+
+// The set's clock starts 100 s ahead of the steady one, at its last entry before an outage.
+class ClockWitnessTest : public testing::Test {
+ protected:
+  ClockWitnessTest() { Read(0, 100'000, /*has_entry=*/true); }
+
+  // An entry is of a new term, and was stamped just now.
+  std::vector<Doubt> Read(int64_t steady_ms, int64_t set_ms, bool has_entry) {
+    Batch batch;
+    batch.set_ms = set_ms;
+    batch.asked_ms = batch.answered_ms = steady_ms;
+    if (has_entry) {
+      std::string payload = effect::Encode({.body = effect::Tick{}});
+      effect::AddStamp(payload, {.wall_ms = set_ms});
+      raft::Entry& entry = batch.entries.emplace_back();
+      entry.term = Term(++entries_);
+      entry.position = Position(entries_);
+      entry.payload = raft::Payload(payload);
+    }
+    return witness_.Watch(batch);
+  }
+
+ private:
+  ClockWitness witness_;
+  uint64_t entries_ = 0;
+};
+
+TEST_F(ClockWitnessTest, ASetbackDuringAnOutagePutsTheTimesBeforeItInDoubt) {
+  const std::vector<Doubt> doubts = Read(20'000, 112'000, /*has_entry=*/true);
+  ASSERT_EQ(doubts.size(), 1);
+  EXPECT_EQ(doubts[0].times, (Range{92'001, 100'000}));
+}
+
+TEST_F(ClockWitnessTest, AFallThatTheLogDoesNotBearOutIsNoSetback) {
+  Read(12'000, 101'000, /*has_entry=*/false);
+  EXPECT_TRUE(Read(20'000, 120'000, /*has_entry=*/true).empty());
+}
+
+}  // namespace
+}  // namespace underway::archive
