@@ -95,13 +95,10 @@ std::shared_ptr<const filter::Filter> Validator::Parse(bool briefly) const {
 }
 
 bool Validator::Accepts(bson::View document) const try {
-  if (!reads_clock_) return Parsed()->Matches(document);
+  const auto parsed = reads_clock_ ? nullptr : Parsed();
+  expr::Regex::Group patterns(kStored);  // An expression compiles its patterns as it runs.
   // Parsing fixes the time.
-  const auto parse = [this] {
-    expr::Regex::Group patterns(kStored);
-    return filter::Filter::Parse(spec_, Now());
-  };
-  return parse().Matches(document);
+  return parsed ? parsed->Matches(document) : filter::Filter::Parse(spec_, Now()).Matches(document);
 } catch (const filter::Undecided&) {
   return false;
 }

@@ -11,17 +11,10 @@ PATTERN = "^" + r"[a-z\x{a0}-\x{10ffff}]?" * 50 + "$"
 def shop(make_set, release_0_6_0):
     members = start_old(make_set, release_0_6_0)
     old = members.client.shop
-    matches = {"$regexMatch": {"input": "$s", "regex": PATTERN, "options": "i"}}
-    old.create_collection("c", validator={"$expr": matches}, validationLevel="moderate")
     old.c.insert_one({"_id": 1, "s": "ok"})
     stages = [{"$match": {"s": {"$regex": PATTERN, "$options": "i"}}}]
     old.create_collection("v", viewOn="c", pipeline=stages)
     return upgrade(members, lambda member: member.stop()).client.shop
-
-
-@known_bug("KB1685", "a stored $regexMatch is compiled under today's limit, and decides nothing")
-def test_a_stored_validator_refuses_an_invalid_update(shop):
-    assert outcome(lambda: shop.c.update_one({"_id": 1}, {"$set": {"s": "123"}})) == "error 121"
 
 
 @known_bug("KB1685", "a stored view's pattern is compiled under today's limit")

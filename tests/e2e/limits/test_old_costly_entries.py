@@ -11,6 +11,7 @@ from job_tools import Job
 from limits.test_costly_entries import MARKS, peak_mib, processor_seconds
 from old_directories import FLAGS
 from pymongo.errors import DuplicateKeyError, OperationFailure, PyMongoError, WriteError
+from refusals import refused
 
 # Release 0.3.1, killed just after it inserted {t: 60,000 bytes, a: 1,000 numbers} into shop.c,
 # which has four indexes that begin with {t: 1, a: 1}.
@@ -130,3 +131,18 @@ def test_a_stored_validator_with_wide_ranges_judges_as_before(make_set, release_
         shop.c.insert_one({"n": "123"})
     with pytest.raises(OperationFailure, match="caseless ranges"):
         shop.create_collection("new", validator=validator)
+
+
+def test_a_stored_validators_expression_keeps_its_wide_ranges(make_set, release_0_6_0):
+    """KB1685"""
+    members = start_old(make_set, release_0_6_0)
+    pattern = "^" + r"[a-z\x{a0}-\x{10ffff}]?" * 50 + "$"
+    matches = {"$regexMatch": {"input": "$s", "regex": pattern, "options": "i"}}
+    old = members.client.shop.create_collection(
+        "c", validator={"$expr": matches}, validationLevel="moderate"
+    )
+    old.insert_one({"_id": 1, "s": "ok"})
+    collection = upgrade(members, lambda member: member.stop()).client.shop.c
+    with refused(121):
+        collection.update_one({"_id": 1}, {"$set": {"s": "123"}})
+    collection.insert_one({"s": "fine"})
