@@ -13,4 +13,18 @@ Whether that also caused the first run's crawl is unknown.
 
 **Cost.** If the leader dies during such a job, its successor starts with a colder cache.
 
-**Not covered.** On a disk that traffic and its compactions fill, a job advances very slowly. No such run has been taken to its end.
+## Still open
+
+On a disk that traffic and its compactions fill, a job advances very slowly. These are all the runs of a migration at 10 MiB/s since that fix, and the two before it that were saturated.
+
+| Invoices | Writes a second | Outcome |
+|--:|--:|---|
+| 50 million | Of 8,000 operations | The merge gained 1.5 points in 14 minutes. It ended 19 minutes after the cap was raised to 25 MiB/s |
+| 700,000 | 1,333 | Stopped after 16 minutes, at 17 to 49% |
+| 550,000 | 600 | Ended on every member after 11 minutes |
+| 450,000, in place | 600 | Ended on every member after 25 minutes |
+| 1,000,000 | 800 | Stopped after 70 minutes. Two members had finished their merges, after 34 and 52 minutes, and none had finished the job |
+
+**Cause, as far as it is measured.** The job has only a small share of a saturated disk, and compactions take most of the rest. The longer it runs, the larger its side buffer grows, which adds compactions and takes room.
+
+**Nothing more was tried.** To give the job more of such a disk is work on speed, and would take it from requests or from the compactions that keep writes going. No saturated run has been taken to its end, and there is no test.

@@ -29,3 +29,20 @@ Of 900 MiB free, a member never had under 300.
 **Requests noticed.** Beside the old copy, write p99 rose from 21 to 135 ms, and read p99 from 8 to 56 ms.
 
 The third run ended early by our own mistake, with a signal that was meant to let it go on.
+
+## One million invoices, stopped after 70 minutes
+
+One more migration ran with the same tool and caps, 800 writes a second, stores of about 950 MiB, and disks of 4,500 MiB. All three members and the generator shared one core of a busy machine.
+It used the code from before the last fixes of KB723, KB903 and KB1310. **It did not end in the time that we had.** Minutes count from the start of the traffic, and the job began in the second.
+
+| Member | Scan ended, minute | Merge | At minute 70 |
+|---|--:|---|---|
+| First | 15 | 52 minutes, beside the old copy. For most of them it gained about 0.1 to 0.2 points a minute | Comparing, with about 20 minutes left by its own estimate |
+| Second | 14 | Stood at 75.5% from about minute 47, as it waited for room and then for its turn in place | Still waiting |
+| Third, the first leader | 28 | 34 minutes. It ran short of room, and went on in place from minute 36 | Seven minutes into the replay of its turn |
+
+The disks each read and wrote about 8 MiB a second. In one sample of 20 s during a merge, compactions and the merging of small tables read 3.2 MB a second, and the job about 0.2. The side buffers took 5 million records, repeats
+included, and that growth is probably why two members ran short of room. No `percent` ever fell, but the replay's `backlog` stayed between 5.5 and 5.6 million. That figure counts repeats, so we do not know how much the replay gained.
+`secondsLeft` said under ten minutes for the first quarter of an hour of a merge that took 52.
+
+Of 4,003,198 answers that were checked, none was wrong, and no request failed. The median of the write p99 over 10 s was 86 ms, and the slowest write took 2.9 s.
