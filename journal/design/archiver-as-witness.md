@@ -9,7 +9,7 @@ and does not take the second for a jump.
 | Option | Why it lost (all by reading) |
 |---|---|
 | Refuse every time by which stamps were ahead of the archiver's wall clock | One slow clock on the archiver's machine, or clocks that stay ahead, would refuse every restore |
-| Judge by the stamps alone | A follower that lags looks like a clock that went back, so the seconds before a failover would be refused |
+| Judge by the stamps alone | A follower that lags looks like a clock that went back, so the seconds before a failover would be refused. It now serves for members of 0.6.0, since such a doubt is withdrawn (KB1698, KB1699) |
 | Judge by one member's own clock | One wrong clock must harm nothing |
 | Put the note into a slice | A restore would have to read later slices to find it, and release 0.6.0 could not read them |
 | Let the member compare its steady clock | That starts anew at a reboot, which is when clocks are put right |

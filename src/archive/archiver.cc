@@ -134,6 +134,7 @@ class Archiver {
     for (; !unsaved_doubts_.empty(); unsaved_doubts_.pop_back()) {
       folder_.AddDoubt(unsaved_doubts_.back());
     }
+    for (const Doubt& doubt : witness_.TakeRefuted()) folder_.RemoveDoubt(doubt);
     if (batch.entries.empty()) return false;
     slicer_.Append(head, batch);
     if (head.next_base && head.point.position >= *head.next_base) TakeNextHead();

@@ -1,6 +1,7 @@
 #include "archive/clock_witness.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "effect/entry.h"
 
@@ -9,6 +10,8 @@ namespace {
 
 // The leader's and the reporting member's clocks may each be half a second off.
 constexpr int64_t kToleranceMs = 1000;
+// After this long, drift could pass for the end of a fall.
+constexpr int64_t kProvisionalMs = 3'600'000;
 
 }  // namespace
 
@@ -35,7 +38,7 @@ std::vector<Doubt> ClockWitness::Watch(const Batch& batch) {
   bool has_time = false;
   for (const raft::Entry& entry : batch.entries) {
     const std::optional<Step> step = StepTo(entry);
-    if (!step || !batch.set_ms) continue;
+    if (!step) continue;
     has_time = true;
     const int64_t step_ms = step->to_ms - step->from_ms;
     const int64_t offset_ms = step->to_ms - batch.answered_ms;
@@ -48,25 +51,48 @@ std::vector<Doubt> ClockWitness::Watch(const Batch& batch) {
     }
     offset_ms_ = std::max(offset_ms_.value_or(offset_ms), offset_ms);
   }
-  if (!batch.set_ms || !offset_ms_) return doubts;
+  // Release 0.6.0 tells no time, so its newest stamp stands in. A lag then looks like a fall.
+  const bool is_current = has_time && !batch.more;
+  if (!offset_ms_ || (!batch.set_ms && !is_current)) return doubts;
 
-  const int64_t most_ms = *batch.set_ms - batch.asked_ms;
-  if (*offset_ms_ - most_ms > std::max(kToleranceMs, fell_ms_)) {
-    fell_ms_ = *offset_ms_ - most_ms;
-    fell_from_offset_ms_ = *offset_ms_;
-    fell_to_ms_ = *batch.set_ms;
-  }
-  offset_ms_ = std::min(*offset_ms_, most_ms);
+  Measure(batch, batch.set_ms.value_or(clock_ms_));
   for (const Step& outage : outages) {
     // Delayed messages can make a member tell too early a time, so the log must bear the fall out.
-    const int64_t most_fallen_ms = fell_from_offset_ms_ - (outage.to_ms - batch.answered_ms);
-    if (fell_ms_ == 0 || most_fallen_ms <= kToleranceMs) continue;
-    const int64_t fell_ms = std::min(fell_ms_, most_fallen_ms + kToleranceMs);
+    const int64_t most_fallen_ms = fall_.from_offset_ms - (outage.to_ms - batch.answered_ms);
+    if (fall_.ms == 0 || most_fallen_ms <= kToleranceMs) continue;
+    const int64_t fell_ms = std::min(fall_.ms, most_fallen_ms + kToleranceMs);
     const Range times{outage.from_ms - fell_ms + 1, std::min(outage.from_ms, outage.to_ms)};
-    if (times.earliest_ms <= times.latest_ms) doubts.push_back({times, Doubt::kPassedTwice});
+    if (times.earliest_ms > times.latest_ms) continue;
+    doubts.push_back({times, Doubt::kPassedTwice});
+    if (fall_.was_correction) continue;
+    provisional_.push_back({doubts.back(),
+                            fall_.from_offset_ms - std::min(kToleranceMs, fell_ms / 2),
+                            batch.answered_ms + kProvisionalMs});
   }
-  if (has_time && !batch.more && clock_ms_ >= fell_to_ms_ - kToleranceMs) fell_ms_ = 0;
+  if (is_current && clock_ms_ >= fall_.to_ms - kToleranceMs) fall_ = {};
   return doubts;
+}
+
+void ClockWitness::Measure(const Batch& batch, int64_t set_ms) {
+  const int64_t most_ms = set_ms - batch.asked_ms;
+  const int64_t from_ms = fall_.ms != 0 ? std::max(fall_.from_offset_ms, *offset_ms_) : *offset_ms_;
+  if (const int64_t ms = from_ms - most_ms; ms > std::max(kToleranceMs, fall_.ms)) {
+    fall_ = {ms, from_ms, set_ms,
+             std::abs(set_ms - batch.wall_ms) < std::min(kToleranceMs, ms / 4)};
+  }
+  offset_ms_ = std::min(*offset_ms_, most_ms);
+  std::erase_if(provisional_,
+                [&](const Provisional& each) { return each.until_ms < batch.asked_ms; });
+}
+
+std::vector<Doubt> ClockWitness::TakeRefuted() {
+  std::vector<Doubt> refuted;
+  std::erase_if(provisional_, [&](const Provisional& each) {
+    if (offset_ms_ < each.refuting_offset_ms) return false;
+    refuted.push_back(each.doubt);
+    return true;
+  });
+  return refuted;
 }
 
 }  // namespace underway::archive

@@ -1,7 +1,7 @@
 // Compares the set's clock with the archiver's steady clock, to see what the log cannot show: that
 // clocks were put back during an outage, or that a step of the clock was a freeze. No I/O.
 //
-// The archiver's wall clock plays no part, so it may be wrong.
+// The archiver's wall clock may be wrong, so it raises no doubt. It can only keep one.
 #pragma once
 
 #include "archive/source.h"
@@ -12,6 +12,8 @@ class ClockWitness {
  public:
   // Give it every batch, also an empty one. Save what it returns before the batch's entries.
   std::vector<Doubt> Watch(const Batch& batch);
+  // The doubts whose fall has been undone. So the clock lost time in the outage, or only seemed to.
+  std::vector<Doubt> TakeRefuted();
 
  private:
   struct Step {
@@ -20,6 +22,21 @@ class ClockWitness {
     bool may_be_outage = false;
   };
 
+  // The set's clock has gone back, at a place that the log may not have come to yet.
+  struct Fall {
+    int64_t ms = 0;
+    int64_t from_offset_ms = 0;
+    int64_t to_ms = 0;
+    bool was_correction = false;  // It ended at the time of the archiver's wall clock.
+  };
+
+  struct Provisional {
+    Doubt doubt;
+    int64_t refuting_offset_ms = 0;
+    int64_t until_ms = 0;  // By the steady clock.
+  };
+
+  void Measure(const Batch& batch, int64_t set_ms);
   // Nothing for an entry without an exact time.
   std::optional<Step> StepTo(const raft::Entry& entry);
 
@@ -30,10 +47,8 @@ class ClockWitness {
   int64_t clock_ms_ = 0;
   // The set's clock has been at least this far ahead of the steady one.
   std::optional<int64_t> offset_ms_;
-  // It has since gone back by this much, at a place that the log may not have come to yet.
-  int64_t fell_ms_ = 0;
-  int64_t fell_from_offset_ms_ = 0;
-  int64_t fell_to_ms_ = 0;
+  Fall fall_;
+  std::vector<Provisional> provisional_;
 };
 
 }  // namespace underway::archive

@@ -36,6 +36,11 @@ constexpr std::string_view kBases = "bases", kFiles = "files", kSlices = "slices
                            kDrafts = ".partial", kDoubts = "doubts";
 constexpr std::array kSubfolders = {kBases, kFiles, kSlices, kDrafts};
 
+std::string NameOf(const Doubt& doubt) {
+  return fmt::format("{:011x}-{:011x}-{:x}", std::max<int64_t>(doubt.times.earliest_ms, 0),
+                     doubt.times.latest_ms, uint8_t{doubt.kind});
+}
+
 // 0 if nothing is there.
 uint64_t InodeOf(const fs::path& path) {
   struct stat status{};
@@ -243,11 +248,10 @@ void Folder::AddSlice(Slice slice, std::span<const raft::Entry> entries) const {
 }
 
 void Folder::AddDoubt(const Doubt& doubt) const {
-  const std::string name =
-      fmt::format("{:011x}-{:011x}-{:x}", std::max<int64_t>(doubt.times.earliest_ms, 0),
-                  doubt.times.latest_ms, uint8_t{doubt.kind});
-  Add(root_ / kDoubts / name, std::string(1, kVersion));
+  Add(root_ / kDoubts / NameOf(doubt), std::string(1, kVersion));
 }
+
+void Folder::RemoveDoubt(const Doubt& doubt) const { fs::remove(root_ / kDoubts / NameOf(doubt)); }
 
 std::map<uint64_t, uint64_t> Folder::StoredFiles() const {
   std::map<uint64_t, uint64_t> checksums;

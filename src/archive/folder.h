@@ -37,6 +37,7 @@ class Folder {
   // It fills in the slice's size and checksum.
   void AddSlice(Slice slice, std::span<const raft::Entry> entries) const;
   void AddDoubt(const Doubt& doubt) const;
+  void RemoveDoubt(const Doubt& doubt) const;
   // The checksums of the bases' files, by identity. Also those of a base that was never finished.
   std::map<uint64_t, uint64_t> StoredFiles() const;
   // Throws Code::kOutOfDiskSpace unless that many bytes fit, and then perhaps some hours of slices.

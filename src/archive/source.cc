@@ -67,6 +67,7 @@ Batch Source::Read(const std::string& member, Point point) {
     batch.asked_ms = SteadyMillis();
     reply = client_.RunOn(member, "admin", request.Finish());
     batch.answered_ms = SteadyMillis();
+    batch.wall_ms = WallMillis();
     batch.set_id = guard_.Check(reply);
     if (const auto lost = bson::Optional(reply, "lost", bson::ToString)) {
       Fail(Code::kChangeStreamHistoryLost, "{}", *lost);

@@ -35,6 +35,7 @@ struct Batch {
   std::optional<int64_t> set_ms;
   int64_t asked_ms = 0;
   int64_t answered_ms = 0;
+  int64_t wall_ms = 0;  // The archiver's own, at the answer.
 };
 
 class Source {

@@ -15,7 +15,8 @@ class ClockWitnessTest : public testing::Test {
   // An entry is of a new term, and was stamped just now.
   std::vector<Doubt> Read(int64_t steady_ms, int64_t set_ms, bool has_entry) {
     Batch batch;
-    batch.set_ms = set_ms;
+    if (tells_time_) batch.set_ms = set_ms;
+    batch.wall_ms = steady_ms + wall_offset_ms_;
     batch.asked_ms = batch.answered_ms = steady_ms;
     if (has_entry) {
       std::string payload = effect::Encode({.body = effect::Tick{}});
@@ -28,8 +29,11 @@ class ClockWitnessTest : public testing::Test {
     return witness_.Watch(batch);
   }
 
- private:
+  bool tells_time_ = true;
+  int64_t wall_offset_ms_ = 0;  // The archiver's own.
   ClockWitness witness_;
+
+ private:
   uint64_t entries_ = 0;
 };
 
@@ -42,6 +46,26 @@ TEST_F(ClockWitnessTest, ASetbackDuringAnOutagePutsTheTimesBeforeItInDoubt) {
 TEST_F(ClockWitnessTest, AFallThatTheLogDoesNotBearOutIsNoSetback) {
   Read(12'000, 101'000, /*has_entry=*/false);
   EXPECT_TRUE(Read(20'000, 120'000, /*has_entry=*/true).empty());
+}
+
+TEST_F(ClockWitnessTest, TheStampsOfAMemberThatTellsNoTimeShowASetbackToo) {
+  tells_time_ = false;
+  EXPECT_EQ(Read(20'000, 112'000, /*has_entry=*/true).size(), 1);
+}
+
+TEST_F(ClockWitnessTest, ClocksThatMakeUpTheTimeRefuteTheDoubt) {
+  Read(20'000, 112'000, /*has_entry=*/true);
+  Read(21'000, 113'000, /*has_entry=*/true);
+  EXPECT_TRUE(witness_.TakeRefuted().empty());
+  Read(22'000, 122'000, /*has_entry=*/true);
+  EXPECT_EQ(witness_.TakeRefuted().size(), 1);
+}
+
+TEST_F(ClockWitnessTest, ClocksThatWerePutRightAndGoWrongAgainRefuteNothing) {
+  wall_offset_ms_ = 92'000;
+  Read(20'000, 112'000, /*has_entry=*/true);
+  Read(22'000, 122'000, /*has_entry=*/true);
+  EXPECT_TRUE(witness_.TakeRefuted().empty());
 }
 
 }  // namespace
