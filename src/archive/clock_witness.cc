@@ -55,8 +55,11 @@ std::vector<Doubt> ClockWitness::Watch(const Batch& batch) {
   const bool is_current = has_time && !batch.more;
   if (!offset_ms_ || (!batch.set_ms && !is_current)) return doubts;
 
-  Measure(batch, batch.set_ms.value_or(clock_ms_));
+  const int64_t set_ms = batch.set_ms.value_or(clock_ms_);
+  Measure(batch, set_ms);
   for (const Step& outage : outages) {
+    // The first step has no beginning, and one that ends in the future came before the fall.
+    if (outage.from_ms == 0 || outage.to_ms > set_ms + kToleranceMs) continue;
     // Delayed messages can make a member tell too early a time, so the log must bear the fall out.
     const int64_t most_fallen_ms = fall_.from_offset_ms - (outage.to_ms - batch.answered_ms);
     if (fall_.ms == 0 || most_fallen_ms <= kToleranceMs) continue;

@@ -12,15 +12,16 @@ class ClockWitnessTest : public testing::Test {
  protected:
   ClockWitnessTest() { Read(0, 100'000, /*has_entry=*/true); }
 
-  // An entry is of a new term, and was stamped just now.
-  std::vector<Doubt> Read(int64_t steady_ms, int64_t set_ms, bool has_entry) {
+  // An entry is of a new term, and was stamped just now unless `stamp_ms` is given.
+  std::vector<Doubt> Read(int64_t steady_ms, int64_t set_ms, bool has_entry,
+                          std::optional<int64_t> stamp_ms = {}) {
     Batch batch;
     if (tells_time_) batch.set_ms = set_ms;
     batch.wall_ms = steady_ms + wall_offset_ms_;
     batch.asked_ms = batch.answered_ms = steady_ms;
     if (has_entry) {
       std::string payload = effect::Encode({.body = effect::Tick{}});
-      effect::AddStamp(payload, {.wall_ms = set_ms});
+      effect::AddStamp(payload, {.wall_ms = stamp_ms.value_or(set_ms)});
       raft::Entry& entry = batch.entries.emplace_back();
       entry.term = Term(++entries_);
       entry.position = Position(entries_);
@@ -66,6 +67,11 @@ TEST_F(ClockWitnessTest, ClocksThatWerePutRightAndGoWrongAgainRefuteNothing) {
   Read(20'000, 112'000, /*has_entry=*/true);
   Read(22'000, 122'000, /*has_entry=*/true);
   EXPECT_TRUE(witness_.TakeRefuted().empty());
+}
+
+TEST_F(ClockWitnessTest, AnOutageOnAFastClockPutsNoFutureTimeInDoubt) {
+  Read(1000, 901'000, /*has_entry=*/true);
+  EXPECT_TRUE(Read(20'000, 120'000, /*has_entry=*/true, 905'000).empty());
 }
 
 }  // namespace
