@@ -9,6 +9,8 @@ namespace {
 constexpr int64_t kTwoTicksMs = 3000;
 constexpr int64_t kOutage = INT64_MAX / 2;  // No setback has this size.
 constexpr int64_t kSkewMs = 500;            // Between right clocks, as at a change of leader.
+// A leader takes this long to believe that the other members' clocks have gone back.
+constexpr int64_t kLateAfterSetbackMs = 3000;
 constexpr int64_t kLongestOutageMs = int64_t{365} * 86'400'000;
 // A setback that ends this long after a time is not examined for it.
 constexpr int64_t kLookAheadMs = 3'600'000;
@@ -104,7 +106,10 @@ class Crossings {
 
   void GoBack(const Step& step) {
     setback_ms_ = -step.ms;
-    if (unproved_jump_ms_ && std::abs(*unproved_jump_ms_ + step.ms) <= kTwoTicksMs) {
+    // The time that passed under late stamps makes a setback look smaller.
+    const int64_t late_ms = step.follows_late ? std::min(kLateAfterSetbackMs, setback_ms_ / 10) : 0;
+    if (unproved_jump_ms_ && setback_ms_ <= *unproved_jump_ms_ + kTwoTicksMs &&
+        *unproved_jump_ms_ <= setback_ms_ + late_ms + kTwoTicksMs) {
       unproved_jump_ms_.reset();
     }
     // The clock may have been ahead, and the time have really come between these two entries.

@@ -45,5 +45,12 @@ TEST_F(SetbackTest, ALogThatEndsBeforeASetbackIsConfirmedCannotTellItsLastTimes)
   EXPECT_EQ(LastBefore(105'500), Position(6));
 }
 
+TEST_F(SetbackTest, ASetbackUnderLateStampsStillUndoesAJump) {
+  Log(3'711'000);  // An hour ahead.
+  for (int64_t ms = 112'000; ms <= 114'000; ms += 1000) Log(3'711'000, ms, /*late=*/true);
+  for (int64_t ms = 115'000; ms <= 130'000; ms += 1000) Log(3'711'000, ms);
+  EXPECT_EQ(LastBefore(125'500), Position(26));
+}
+
 }  // namespace
 }  // namespace underway::archive
