@@ -10,7 +10,9 @@
 #include "command/writes.h"
 #include "job/engine.h"
 #include "member/member.h"
+#include "replica/majority_room.h"
 #include "replica/space.h"
+#include "store/store.h"
 #include "write/blocks.h"
 #include "write/merge_rule.h"
 #include "write/transactions.h"
@@ -39,11 +41,21 @@ struct RoomCheck {
       return bson::ExactInteger(listed["id"]) == static_cast<int64_t>(job) &&
              note.is(bson::Type::kString) && note.AsString().starts_with("waiting for disk space");
     };
-    seconds = std::ranges::any_of(jobs.List(/*all=*/false), lacks_room) ? seconds + 1 : 0;
+    const bool waits = std::ranges::any_of(member.jobs().List(/*all=*/false), lacks_room) ||
+                       MajorityIsBelowTheLine();
+    seconds = waits ? seconds + 1 : 0;
     if (seconds > kSecondsWithoutRoom) throw replica::NearlyFull("$out cannot build its indexes");
   }
 
-  const job::Engine& jobs;
+  // The others report only their room for writes. Their line for jobs is taken to be as far above.
+  bool MajorityIsBelowTheLine() const {
+    const runtime::DiskLedger& ledger = *member.store().ledger();
+    const uint64_t room = member.replica().majority_room().reported().writes;
+    return room != UINT64_MAX &&
+           room + ledger.Line(runtime::Claim::kWrites) <= ledger.Line(runtime::Claim::kJobs);
+  }
+
+  member::Member& member;
   catalog::JobId job;
   Deadline next = Clock::now();
   int seconds = 0;
@@ -153,8 +165,7 @@ void OutputWriter::AwaitIndexes(const std::string& ns, const catalog::Applied& b
     const auto start = [&](const auto& done) {
       member_.jobs().AwaitLive(job.first, ns, job.second, done);
     };
-    const auto error =
-        Await<std::optional<Error>>(start, nullptr, RoomCheck{member_.jobs(), job.first});
+    const auto error = Await<std::optional<Error>>(start, nullptr, RoomCheck{member_, job.first});
     if (error) throw Error(*error);
   }
 }

@@ -1,10 +1,12 @@
 """`$out` and a `$merge` job end on a small disk, and leave room for other writes."""
 
+import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import wait_until
-from job_tools import Job
+from job_tools import Job, make_leader
 from own_disk import OUT_OF_DISK_SPACE, own_disk, refuses_inserts
 from refusals import refused
 from statement_tools import AS_JOB
@@ -23,11 +25,15 @@ def test_a_merge_that_is_too_large_fails_before_other_inserts_do(make_set):
         assert shop.t.count_documents({}) == 0
 
 
-def test_an_out_fails_if_its_indexes_find_no_room(make_set):
-    """KB1662"""
-    members = make_set(1, start=False)
-    with own_disk(members.members[0], 200):
+@pytest.mark.parametrize("size, small", [(1, [0]), (3, [1, 2])], ids=["leader", "followers"])
+def test_an_out_fails_if_its_indexes_find_no_room(make_set, size, small):
+    """KB1662, KB1686"""
+    members = make_set(size, start=False)
+    with contextlib.ExitStack() as disks:
+        for i in small:
+            disks.enter_context(own_disk(members.members[i], 200))
         shop = members.start().client.shop
+        make_leader(members, members.members[0])
         shop.t.create_index("n")
         shop.t.insert_one({"_id": "old"})
         shop.c.insert_many({"n": n} for n in range(5000))
