@@ -13,3 +13,6 @@ On 7.0.34 that ended the transaction within 2 s, in three runs of three. It was 
 as it exits. Any change of the set's topology sets it off too. And a machine that dies closes no connection.
 
 **Test.** `test_a_way_back_that_is_stopped_leaves_no_transaction_open` and `test_abort_ends_the_transaction_of_a_way_back_that_was_killed`. `tests/known/test_mongodbs_block.py` shows the rest.
+
+**Under another login.** A later model-run test found that `abort` ended only the sessions of its own user. It now also lists the open transactions with those ids, and ends them under their users.
+The test is `test_abort_ends_a_transaction_that_run_left_under_another_login` in `mirrors/test_shared_login.py`.

@@ -231,10 +231,16 @@ void ResumeExpiry(Link& target, const std::string& id) {
   std::map<std::string, Indexes> saved;
   for (HeldExpiry& each : LoadRecords<HeldExpiry>(target, id))
     saved[each.uuid] = std::move(each.indexes);
+  std::map<std::string, std::string> names;  // By UUID, since a pair is saved after its rename.
   for (const Pair& pair : LoadRecord<Contents>(target, id).pairs) {
     const Indexes& times = saved.try_emplace(pair.target_uuid, pair.held_expiry).first->second;
     if (times.empty()) continue;
-    const Namespace ns = Namespace::Parse(pair.ns);
+    if (names.empty()) {
+      for (const auto& [name, copy] : List(target, Reload(target, id).scope))
+        names[copy.uuid] = name;
+    }
+    const Namespace ns =
+        Namespace::Parse(names.try_emplace(pair.target_uuid, pair.ns).first->second);
     std::set<std::string, std::less<>> held;
     try {
       target.ForEach(ns.database, Command("listIndexes", ns.collection).Finish(),

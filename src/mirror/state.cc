@@ -1,6 +1,7 @@
 #include "mirror/state.h"
 
 #include "bson/compare.h"
+#include "bson/fields.h"
 #include "bson/json.h"
 #include "mirror/holds.h"
 #include "mirror/record_store.h"
@@ -212,12 +213,22 @@ void TakeSession(Link& target, const Control& control, size_t session) {
 
 void EndTransactions(Link& target, const Control& control) {
   if (target.set().is_underway) return;
-  bson::Builder kill;
+  bson::Builder list = Command("aggregate", 1), kill;
+  list.Add("cursor", bson::View()).OpenArray("pipeline");
+  list.PushOpen().Open("$currentOp").Add("allUsers", true).Close().Close();
+  list.PushOpen().Open("$match").Open("lsid.id").OpenArray("$in");
   kill.OpenArray("killSessions");
-  for (size_t session = 0; session < kSessions; ++session)
-    kill.PushOpen()
-        .Add("id", bson::Binary{SessionOf(control, session), client::kUuidSubtype})
-        .Close();
+  for (size_t session = 0; session < kSessions; ++session) {
+    const std::string uuid = SessionOf(control, session);
+    list.Push(bson::Binary{uuid, client::kUuidSubtype});
+    kill.Push(client::SessionId(uuid));
+  }
+  // A session belongs to its user, and `run` may have had another.
+  target.ForEach("admin", list.Close().Close().Close().Close().Close().Finish(),
+                 [&](bson::View open) {
+                   const bson::View session = ToDocument(bson::Field(open, "lsid"));
+                   kill.PushOpen().Add("id", session["id"]).Add("uid", session["uid"]).Close();
+                 });
   target.Run("admin", kill.Close().Finish());
 }
 

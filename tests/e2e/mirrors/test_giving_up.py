@@ -370,3 +370,25 @@ def test_a_copy_that_is_kept_in_the_middle_of_its_builds_expires(make_set, make_
         assert killed.wait(TIMEOUT)
     make_mirror(source, target).command("abort", "--forget")
     assert contents(target.client.shop) == contents(source.client.shop)
+
+
+def test_so_does_one_that_is_kept_just_after_a_rename(make_set, make_mirror):
+    """KB1684"""
+    source, target = make_set(1, name="old"), make_set(1, kind=MongoSet)
+    source.client.shop.c.create_index("at", expireAfterSeconds=3600)
+    killed = threading.Event()
+
+    def answer(request, forward):
+        reply, command = forward(request), next(decode_iter(request[BODY_OFFSET:]))
+        if "renameCollection" in command and command["to"] == "shop.d":
+            mirror.kill()
+            return killed.set()
+        return reply
+
+    with relay(target.members[0], answer) as address:
+        uris = (source.uri, f"mongodb://{address}/?directConnection=true")
+        mirror = make_mirror(source, target, uris=uris).start().following()
+        source.client.shop.c.rename("d")
+        assert killed.wait(TIMEOUT)
+    make_mirror(source, target).command("abort", "--forget")
+    assert contents(target.client.shop) == contents(source.client.shop)

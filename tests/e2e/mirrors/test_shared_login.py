@@ -256,3 +256,25 @@ def test_run_waits_for_a_member_that_has_not_loaded_its_signing_keys(old, new, m
             mirror.wait_until(lambda: "getMore" in refused)
             old.client.shop.d.insert_one({})
             mirror.wait_until(new.client.shop.d.find_one)
+
+
+def test_abort_ends_a_transaction_that_run_left_under_another_login(old, new, make_mirror):
+    """KB1593"""
+    old.client.admin.command("createUser", "other", pwd="x", roles=["root"])
+    new.client.crm.d.insert_one({})
+    killed = threading.Event()
+
+    def answer(request, forward):
+        reply, command = forward(request), next(decode_iter(request[BODY_OFFSET:]))
+        if command.get("startTransaction") and command["$db"] == "crm":
+            mirror.kill()
+            return killed.set()
+        return reply
+
+    with relay(old.members[0], answer) as address:
+        uris = (new.uri, f"mongodb://other:x@{address}/?directConnection=true")
+        mirror = make_mirror(new, old, "--db", "crm", uris=uris)
+        mirror.start()
+        assert killed.wait(TIMEOUT)
+    make_mirror(new, old, uris=(new.uri, with_login(old.uri))).command("abort", "--forget")
+    assert old.client.admin.command("serverStatus")["transactions"]["currentOpen"] == 0
