@@ -363,6 +363,8 @@ Control TakeOver(Link& source, Link& target, const Plan& plan) {
   });
   CheckOwner({.id = planned.id, .epoch = control.epoch}, control);
   RequireTargetsBlock(target, control);
+  // The move out may have had another login, or been made by release 0.6.0.
+  if (control.guarded() && !control.passed()) BlockLogin(target);
   return control;
 }
 

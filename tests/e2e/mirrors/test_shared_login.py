@@ -195,9 +195,9 @@ def test_a_way_back_gives_nobody_root_until_it_has_finished(old, new, make_mirro
     new.client.admin.command("createUser", "fresh", pwd="x", roles=["root"])
     back.wait_until(lambda: user(old)["credentials"] != before and user(old, "fresh"))
     assert writers(old, new) == [new]
-    assert ROOT[0] not in user(old, "fresh")["roles"]
+    assert ROOT[0] not in user(old, "fresh")["roles"] + user(old, "other")["roles"]
     back.finish()
-    assert user(old)["roles"] == user(old, "fresh")["roles"] == ROOT
+    assert user(old)["roles"] == user(old, "fresh")["roles"] == user(old, "other")["roles"] == ROOT
 
 
 @pytest.mark.parametrize("lift", ["way back", "abort"])
