@@ -42,6 +42,7 @@ std::vector<Doubt> ClockWitness::Watch(const Batch& batch) {
     has_time = true;
     const int64_t step_ms = step->to_ms - step->from_ms;
     const int64_t offset_ms = step->to_ms - batch.answered_ms;
+    if (step_ms > 2 * kToleranceMs) leap_ = *step;
     if (step->may_be_outage) {
       outages.push_back(*step);
     } else if (offset_ms_ && step_ms > kLongestStepMs && offset_ms - *offset_ms_ < step_ms / 2) {
@@ -68,10 +69,11 @@ std::vector<Doubt> ClockWitness::Watch(const Batch& batch) {
     if (times.earliest_ms > times.latest_ms) continue;
     doubts.push_back({times, Doubt::kPassedTwice});
     if (fall_.was_correction) continue;
-    provisional_.push_back({doubts.back(),
+    provisional_.push_back({doubts.back(), outage, fell_ms,
                             fall_.from_offset_ms - std::min(kToleranceMs, fell_ms / 2),
                             batch.answered_ms + kProvisionalMs});
   }
+  Settle(doubts);
   if (is_current && clock_ms_ >= fall_.to_ms - kToleranceMs) fall_ = {};
   return doubts;
 }
@@ -88,14 +90,16 @@ void ClockWitness::Measure(const Batch& batch, int64_t set_ms) {
                 [&](const Provisional& each) { return each.until_ms < batch.asked_ms; });
 }
 
-std::vector<Doubt> ClockWitness::TakeRefuted() {
-  std::vector<Doubt> refuted;
+void ClockWitness::Settle(std::vector<Doubt>& doubts) {
   std::erase_if(provisional_, [&](const Provisional& each) {
     if (offset_ms_ < each.refuting_offset_ms) return false;
-    refuted.push_back(each.doubt);
+    refuted_.push_back(each.doubt);
+    // If it leapt there, it was slow from the outage on. Otherwise it was only read late.
+    if (leap_.to_ms > each.outage.to_ms && leap_.to_ms - leap_.from_ms >= each.fell_ms / 2) {
+      doubts.push_back({{each.outage.from_ms + 1, leap_.to_ms - 1}, Doubt::kPassedTwice});
+    }
     return true;
   });
-  return refuted;
 }
 
 }  // namespace underway::archive

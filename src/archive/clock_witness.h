@@ -4,6 +4,8 @@
 // The archiver's wall clock may be wrong, so it raises no doubt. It can only keep one.
 #pragma once
 
+#include <utility>
+
 #include "archive/source.h"
 
 namespace underway::archive {
@@ -13,7 +15,7 @@ class ClockWitness {
   // Give it every batch, also an empty one. Save what it returns before the batch's entries.
   std::vector<Doubt> Watch(const Batch& batch);
   // The doubts whose fall has been undone. So the clock lost time in the outage, or only seemed to.
-  std::vector<Doubt> TakeRefuted();
+  std::vector<Doubt> TakeRefuted() { return std::exchange(refuted_, {}); }
 
  private:
   struct Step {
@@ -32,11 +34,15 @@ class ClockWitness {
 
   struct Provisional {
     Doubt doubt;
+    Step outage;
+    int64_t fell_ms = 0;
     int64_t refuting_offset_ms = 0;
     int64_t until_ms = 0;  // By the steady clock.
   };
 
   void Measure(const Batch& batch, int64_t set_ms);
+  // Refutes the doubts whose fall has been undone, and adds those that take their place.
+  void Settle(std::vector<Doubt>& doubts);
   // Nothing for an entry without an exact time.
   std::optional<Step> StepTo(const raft::Entry& entry);
 
@@ -48,7 +54,9 @@ class ClockWitness {
   // The set's clock has been at least this far ahead of the steady one.
   std::optional<int64_t> offset_ms_;
   Fall fall_;
+  Step leap_;  // The last step that is longer than an idle set's.
   std::vector<Provisional> provisional_;
+  std::vector<Doubt> refuted_;
 };
 
 }  // namespace underway::archive

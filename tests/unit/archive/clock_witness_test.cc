@@ -74,5 +74,21 @@ TEST_F(ClockWitnessTest, AnOutageOnAFastClockPutsNoFutureTimeInDoubt) {
   EXPECT_TRUE(Read(20'000, 120'000, /*has_entry=*/true, 905'000).empty());
 }
 
+TEST_F(ClockWitnessTest, ClocksThatLeapBackToTheRightTimePutTheOutageInDoubt) {
+  Read(20'000, 112'000, /*has_entry=*/true);
+  const std::vector<Doubt> doubts = Read(22'000, 122'000, /*has_entry=*/true);
+  ASSERT_EQ(doubts.size(), 1);
+  EXPECT_EQ(doubts[0].times, (Range{100'001, 121'999}));
+}
+
+TEST_F(ClockWitnessTest, AMemberThatOnlyLaggedLeavesNoDoubt) {
+  tells_time_ = false;
+  Read(28'000, 120'000, /*has_entry=*/true);
+  for (int64_t ms = 121'000; ms <= 128'000; ms += 1000) {
+    EXPECT_TRUE(Read(28'000, ms, /*has_entry=*/true).empty());
+  }
+  EXPECT_EQ(witness_.TakeRefuted().size(), 1);
+}
+
 }  // namespace
 }  // namespace underway::archive
