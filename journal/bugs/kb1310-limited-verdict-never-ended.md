@@ -22,3 +22,6 @@ repeated excess still end. While writes outrun the limit for good, no phase that
 going on. It now gives the throttle outrunning writes first, as `AnOutrunVerdictsLimitCoversOnlyTheKeysOfItsStart`.
 
 **Cost.** A limited job beside many writes takes longer. The unique build of `test_outpaced_jobs.py` took 22 s in one run, with its checks.
+
+**The first expected failure was wrong.** Its new keys sorted before the search's position, and came after the round's snapshot, so the search rightly never met them. It failed with the fix too.
+`test_a_running_verdict_keeps_to_its_limit_after_a_burst_of_inserts` has its limits, with keys that lie ahead and a wait for the next round.

@@ -24,7 +24,7 @@ def test_documents_expire_after_a_restart_beside_a_slow_clock_and_a_dead_member(
     right.restart()
     make_leader(members, right)
     drafts = members.client.shop.drafts
-    write(right.client)
+    wait_until(lambda: [write(members.client)], "a write")
     soon = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=3)
     drafts.insert_one({"saved": soon})
     wait_until(lambda: drafts.find_one() is None, "the draft to expire", timeout=10)

@@ -95,6 +95,7 @@ def test_a_freeze_is_not_taken_for_a_jump_that_a_setback_undid(make_set, tmp_pat
     assert "cannot tell when" in archive.refusal(during)
 
 
+@pytest.mark.timed
 def test_nor_is_a_freeze_that_the_steady_clock_partly_missed(make_set, tmp_path):
     """KB1480"""
     members, member = one_member_with_a_clock(make_set)
@@ -129,6 +130,7 @@ def show_a_false_time(members, archive, ahead):
     return shown
 
 
+@pytest.mark.timed
 def test_a_jump_that_the_archiver_reads_only_after_an_outage_is_in_doubt(make_set, tmp_path):
     """KB1521"""
     members, member = one_member_with_a_clock(make_set)
@@ -200,6 +202,7 @@ def test_clocks_that_are_put_right_in_a_long_outage_leave_only_their_error_in_do
     assert notes(archive.restore(make_set, later)) == [1]
 
 
+@pytest.mark.timed
 def test_an_outage_of_clocks_that_stay_ahead_leaves_no_doubt(make_set, tmp_path):
     members, member = one_member_with_a_clock(make_set)
     shift_clock(member, 3600)
@@ -290,3 +293,21 @@ def test_an_archiver_fetches_the_log_that_it_lacks_before_its_newest_base(make_s
         archive.start()
         archive.reach()
     assert notes(archive.restore(make_set, between)) == [0]
+
+
+@pytest.mark.timed
+def test_a_restore_into_an_outage_that_hides_a_setback_is_right_or_fails(make_set, tmp_path):
+    members, member = one_member_with_a_clock(make_set)
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        shift_clock(member, 10)
+        members.client.shop.notes.insert_one({"_id": 1})
+        member.stop()
+        shift_clock(member, 0)
+        during = instant()
+        time.sleep(11)
+        members.start()
+        archive.reach()
+    restored = make_set(1, start=False, name="restored")
+    target = restored.members[0].dir
+    result = underway("restore", archive.path, "--dir", target, "--at", during, check=False)
+    assert result.returncode == 1 or notes(restored.start()) == [1]

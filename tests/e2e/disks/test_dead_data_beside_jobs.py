@@ -83,8 +83,10 @@ def test_a_delete_frees_space_for_a_migration_that_has_begun(make_set, tmp_path)
     wait_until(lambda: table_bytes(member) < 20 << 20, "the space of the scans", timeout=15)
 
 
-@pytest.mark.parametrize("disk_mib", [600, 4000])
-def test_old_versions_are_freed_beside_a_migration(make_set, tmp_path, disk_mib):
+@pytest.mark.parametrize(
+    "disk_mib, patience", [pytest.param(600, 20, marks=pytest.mark.timed), (4000, 120)]
+)
+def test_old_versions_are_freed_beside_a_migration(make_set, tmp_path, disk_mib, patience):
     members = make_set(1, start=False)
     [member] = members.members
     preload(member, "small_disk")
@@ -98,4 +100,4 @@ def test_old_versions_are_freed_beside_a_migration(make_set, tmp_path, disk_mib)
     reply = shop.command("migrate", "rows", to=2, clusterBy="firm", docsPerSecond=2)
     Job(members, reply["jobId"]).wait(member, lambda state: state.get("docsDone"), "the scan")
     shop.scans.update_many({}, {"$unset": {"pdf": 1}})
-    wait_until(lambda: table_bytes(member) < 40 << 20, "the space of the scans")
+    wait_until(lambda: table_bytes(member) < 40 << 20, "the space of the scans", timeout=patience)

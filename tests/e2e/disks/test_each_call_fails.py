@@ -25,6 +25,7 @@ class FailingCalls:
         self.member = member
         self.failed = member.set.root / "failed-calls"
         self.exits = []
+        self._error = error
         self._lock = threading.Lock()
         self._stop = threading.Event()
         self._thread = threading.Thread(target=self._keep_running)
@@ -72,6 +73,7 @@ class FailingCalls:
         self.member.process.kill()
         self.member.wait_for_exit()
         if "starting again until the disk has room" in self.member.log():
+            assert self._error == errno.ENOSPC
             self.exits.append(1)  # It has restarted itself.
         assert failure or set(self.exits) == {1}, "the member crashed, or never noticed"
 

@@ -2,11 +2,11 @@
 
 import contextlib
 import os
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import wait_until
+from limits.test_costly_entries import processor_seconds
 from own_disk import OUT_OF_DISK_SPACE, own_disk, refuses_inserts
 from pymongo.errors import OperationFailure
 from statement_tools import AS_JOB, SMALL_ATOMIC
@@ -39,7 +39,8 @@ def beside_dead_data(members, request):
         running = pool.submit(request, members.new_client(retryWrites=False).shop.c)
         try:
             wait_until(is_running, "the request")
-            time.sleep(2)  # It takes its snapshot within this time.
+            before = processor_seconds(members.members[0])
+            wait_until(lambda: processor_seconds(members.members[0]) > before + 3, "its search")
             members.client.shop.scans.delete_many({})
             yield running
         finally:

@@ -1,6 +1,7 @@
 """A leader that lacks a unique index asks any member that has it, even one that cannot lead."""
 
 import random
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pymongo
@@ -65,7 +66,10 @@ def test_inserts_go_on_if_the_leader_dies_before_a_late_member_returns(make_set)
     late.start()
     wait_until(late.jobs, "the late member to learn of the build")
     collection = members.new_client(timeoutMS=1000).shop.invoices
-    wait_until(lambda: collection.insert_one({"serial": "new"}), "an insert", timeout=10)
+    # One that times out may still commit, so each has a key of its own.
+    wait_until(
+        lambda: collection.insert_one({"serial": str(time.time_ns())}), "an insert", timeout=10
+    )
 
 
 def test_inserts_go_on_if_only_a_member_with_priority_0_has_the_index(borrowing):

@@ -280,11 +280,18 @@ def test_prepare_unique_survives_a_rename(shared_set, db):
 def test_prepare_unique_follows_renames_as_its_build_ends(shared_set, db):
     """KB1612"""
     index = {"key": {"n": 1}, "name": "n", "prepareUnique": True}
+    seen = set()
+
+    def new_builds():
+        jobs = shared_set.leader().jobs()
+        return [job for job in jobs if job["ns"] == f"{db.name}.c0" and job["id"] not in seen]
+
     for _ in range(8):
         db.c0.insert_many({"n": n} for n in range(3000))
         with ThreadPoolExecutor() as pool:
             asked = pool.submit(db.command, "createIndexes", "c0", indexes=[index], docsPerSecond=1)
-            [job] = wait_until(shared_set.leader().jobs, "the build")
+            [job] = wait_until(new_builds, "the build")
+            seen.add(job["id"])
             lifted = pool.submit(Job(shared_set, job["id"]).limit, 0)
             renames = 0
             while not asked.done() and renames < 300:

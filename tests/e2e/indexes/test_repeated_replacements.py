@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import wait_until
 from job_tools import Job, make_leader
 from pymongo import IndexModel
@@ -21,6 +22,7 @@ def replacements(members):
     return members.leader().jobs(all=True)[1:]
 
 
+@pytest.mark.timed  # The job must be logged within maxTimeMS.
 def test_a_replace_that_timed_out_is_joined_when_it_is_sent_again(make_set):
     members = make_set(1)
     shop = indexed_shop(members)
@@ -35,6 +37,7 @@ def test_a_replace_that_timed_out_is_joined_when_it_is_sent_again(make_set):
         assert len(replacements(members)) == count
 
 
+@pytest.mark.timed  # The job must be logged within maxTimeMS.
 def test_a_replace_that_waits_for_its_quorum_is_joined_under_the_next_leader(make_set):
     members = make_set(3)
     shop = indexed_shop(members)
@@ -57,6 +60,7 @@ def test_a_rebuild_follows_one_that_an_earlier_leader_answered(make_set):
     assert successor.client.shop.command(dict(REQUEST))["jobId"] != job.id
 
 
+@pytest.mark.timed  # The job must be logged within maxTimeMS.
 def test_a_replace_that_timed_out_is_joined_once_under_the_next_leaders(make_set):
     members = make_set(3)
     shop = indexed_shop(members)

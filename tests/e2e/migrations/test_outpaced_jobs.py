@@ -85,18 +85,33 @@ def test_a_migration_ends_in_place_and_beside_the_old_copy(make_set):
 def insert_a_burst(job, invoices):
     job.control("pause")
     invoices.collection.insert_many({"serial": f"rising-{n}", "firm": n} for n in range(30_000))
-    job.limit(200)
+    job.limit(1000)
     job.control("resume")
 
 
 def assert_stays_in(phase, job, member):
-    """The burst takes 150 s under the limit. The documents of the start take under 8 s."""
+    """The burst takes 30 s under the limit. The documents of the start take under 2 s."""
     job.await_phase(member, phase)
     time.sleep(10)
     assert job.on(member)["phase"] == phase
     job.await_end()
 
 
+@pytest.mark.timed
+def test_a_running_verdict_keeps_to_its_limit_after_a_burst_of_inserts(make_set):
+    members = make_set(1)
+    invoices = Invoices(members, count=1500)
+    job = invoices.build(BY_SERIAL)
+    job.await_phase(members.leader(), "verdict")
+    job.limit(1)
+    invoices.collection.insert_many({"serial": f"rising-{n}"} for n in range(30_000))
+    time.sleep(6)  # A round reads one snapshot, and only the next one meets those keys.
+    job.limit(1000)
+    time.sleep(10)
+    assert job.on(members.leader())["phase"] == "verdict"
+
+
+@pytest.mark.timed
 def test_a_verdict_keeps_to_its_limit_after_a_burst_of_inserts(make_set):
     members = make_set(1)
     invoices = Invoices(members, count=DOCUMENTS)
@@ -106,6 +121,7 @@ def test_a_verdict_keeps_to_its_limit_after_a_burst_of_inserts(make_set):
     assert_stays_in("verdict", job, members.leader())
 
 
+@pytest.mark.timed
 def test_a_drain_keeps_to_its_limit_after_a_burst_of_inserts(make_set):
     members = make_set(1)
     invoices = Invoices(members, count=DOCUMENTS)
@@ -115,6 +131,7 @@ def test_a_drain_keeps_to_its_limit_after_a_burst_of_inserts(make_set):
     assert_stays_in("drain", job, members.leader())
 
 
+@pytest.mark.timed
 def test_the_replay_of_a_turn_keeps_to_its_limit_after_a_burst_of_inserts(make_set):
     members = make_set(3, start=False)
     tight = members.members[0]

@@ -2,6 +2,7 @@
 
 import contextlib
 import struct
+import threading
 
 import bson
 import pytest
@@ -247,3 +248,26 @@ def test_check_names_what_a_mongodb_target_cannot_make_or_use(make_set, make_mir
         source.client.shop[name].insert_one({})
     said = fails(make_mirror(source, target), "check")
     assert [name for name in names if f"shop.{name}" in said] == names
+
+
+@pytest.mark.skipif("san/" in BINARY, reason="its size takes minutes under a sanitizer")
+@pytest.mark.timed
+def test_a_large_collection_that_is_always_replaced_holds_up_no_finish(make_set, make_mirror):
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    client, lock, rounds = source.client, threading.Lock(), []
+    client.staging.c.insert_many({} for _ in range(20_001))
+
+    def replace():
+        client.staging.c.aggregate([{"$out": "report"}])
+        rename = {"renameCollection": "staging.report", "to": "shop.report", "dropTarget": True}
+        return client.admin.command(rename, check=False)["ok"]
+
+    def before(command):
+        with lock:
+            if command.get("find") == "report":
+                rounds.append(replace())
+
+    with watched_mirror(make_mirror, source, target, before, "--db", "shop") as mirror:
+        replace()
+        mirror.finish()
+    assert not all(rounds)  # The pause has stopped that program.

@@ -117,8 +117,10 @@ TEST_F(FreeDeletedTest, WhatACompactionHasWrittenIsNotKeptFreeForItAgain) {
   const auto need = [this] { return store().UpdateLedger().need(runtime::Claim::kCompactions); };
   const uint64_t before = need();
   std::atomic<bool> fell = false;
-  std::atomic<bool> watching = true;
+  std::mutex mutex;
+  bool watching = true;
   const auto watch = [&, wanted = before - full_bytes_ / 4] {
+    const std::lock_guard lock(mutex);
     if (watching && need() < wanted && table_bytes() >= full_bytes_) fell = true;
   };
   disk.SetHook([&](test::DiskOp op, const std::string& file) {
@@ -133,7 +135,10 @@ TEST_F(FreeDeletedTest, WhatACompactionHasWrittenIsNotKeptFreeForItAgain) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   EXPECT_GE(need(), full_bytes_ / 3);  // The table that it made now counts.
-  watching = false;
+  {
+    const std::lock_guard lock(mutex);
+    watching = false;
+  }
   db_.reset();
 }
 
