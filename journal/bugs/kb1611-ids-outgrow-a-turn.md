@@ -11,3 +11,5 @@
 **Test.** `InPlaceTest.TheGrowthCoversIdsThatNeighboursNoLongerShare`.
 
 **Cost.** With long random ids, which never compressed, a migration asks for more room than it takes: up to the id's length for each entry.
+
+**Later.** The sample no longer counts whole ids: see [KB1707](kb1707-sample-counted-ids-twice.md).

@@ -15,3 +15,5 @@ whole document key and the value. A larger run shares at least as much, and so d
 **Test.** `InPlaceTest.TheMeasureCoversRunsThatRepeatKeysWhichAnIndexHoldsOnce`.
 
 **Cost.** That pass sorts all index keys once more. A member steps aside for the measure before it learns that such a turn does not fit.
+
+**Later.** Long keys now count as compressed: see [KB1706](kb1706-keys-measured-uncompressed.md).

@@ -19,11 +19,17 @@ constexpr size_t kPlaces = 128;
 constexpr size_t kMostSampleBytes = 16 << 20;  // Of documents and their keys.
 constexpr size_t kBlockBytes = 8 << 10;        // As in a table of documents.
 constexpr size_t kTableEntryBytes = 8;         // Lengths, a tag and a filter's bits.
+constexpr size_t kUnsharedIdBytes = 4;         // For what compression found beyond an id's start.
+constexpr size_t kIndexBlockBytes = 4 << 10;
+constexpr size_t kLeastCompressedBytes = 32;  // Of a key.
+constexpr size_t kMatchBytes = 8;    // For the matches that the rest of an entry interrupts.
+constexpr int kRunAcceleration = 8;  // Of LZ4.
 
-size_t CompressedBytes(const std::string& block) {
+size_t CompressedBytes(const std::string& block, int acceleration = 1) {
   const int size = static_cast<int>(block.size());
   std::string out(LZ4_compressBound(size), '\0');
-  return LZ4_compress_default(block.data(), out.data(), size, static_cast<int>(out.size()));
+  return LZ4_compress_fast(block.data(), out.data(), size, static_cast<int>(out.size()),
+                           acceleration);
 }
 
 double CompressedBytes(std::span<const std::string> documents) {
@@ -58,19 +64,26 @@ store::Copy NewCopy(const store::CollectionView& collection) {
   return {.format = collection.definition().format, .max_cluster_bytes = store::kMaxClusterBytes};
 }
 
-// Format 2 has a table of ids, and repeats the cluster key there and in every other entry. The
-// whole id counts too: neighbours in an index may have shared it, and now come in another order.
-size_t NewKeyBytes(const store::CollectionView& collection, bson::View document) {
+// Format 2 has a table of ids, and repeats the cluster key there and in every other entry. What an
+// id shares with the one before counts too, since neighbours in an index now come in another order.
+// The old index holds the rest already. `last_id` is empty for a document that follows no other.
+size_t NewKeyBytes(const store::CollectionView& collection, bson::View document,
+                   std::string& last_id) {
   const store::Copy copy = NewCopy(collection);
   if (copy.format.version == 1) return 0;
   store::DocumentKey key;
   key.Assign(copy, document);
+  const std::string_view id = key.id();
+  const size_t shared =
+      last_id.empty() ? id.size() : std::ranges::mismatch(id, last_id).in1 - id.begin();
+  const size_t added = key.cluster().size() + std::min(id.size(), shared + kUnsharedIdBytes);
+  last_id = id;
   size_t bytes = key.bytes().size() + kTableEntryBytes;
   store::Entries entries;
   for (const store::BoundTarget& bound : collection.targets()) {
     if (!bound.live || bound.target.kind == store::TargetKind::kIds) continue;
     if (bound.function->IsTooCostly(document)) continue;
-    const auto add = [&](const store::Entries& made) { bytes += made.size() * key.bytes().size(); };
+    const auto add = [&](const store::Entries& made) { bytes += made.size() * added; };
     if (!VisitEntries(*bound.function, document, key, entries, add)) bytes += store::kMaxEntryBytes;
   }
   return bytes;
@@ -115,15 +128,34 @@ void GrowthMeter::AddEntries(bson::View document) {
   if (run_bytes_ >= kLeastRunBytes) EndRun();
 }
 
-// Only what neighbours share at their start is sure to be shared in a larger run too.
+// Only what neighbours share at their start is sure to be shared in a larger run too. Long rests
+// count as compressed. If they compress worse in a larger run, they did in the old index too, whose
+// room the release gives back. Short ones have too much between them to compress.
 void GrowthMeter::EndRun() {
   std::ranges::sort(run_);
+  std::string block;
+  size_t keys = 0;
+  const auto end_block = [&] {
+    if (keys == 0) return;
+    const size_t compressed = CompressedBytes(block, kRunAcceleration) + keys * kMatchBytes;
+    key_bytes_ += std::min(block.size(), compressed);
+    block.clear();
+    keys = 0;
+  };
   for (size_t i = 0; i < run_.size(); ++i) {
     const std::string& key = run_[i].second;
-    const std::string_view last =
-        i > 0 && run_[i - 1].first == run_[i].first ? run_[i - 1].second : std::string_view();
-    key_bytes_ += key.end() - std::ranges::mismatch(key, last).in1;
+    const bool follows = i > 0 && run_[i - 1].first == run_[i].first;
+    if (!follows || block.size() >= kIndexBlockBytes) end_block();
+    const std::string_view last = follows ? run_[i - 1].second : std::string_view();
+    const std::string_view rest(std::ranges::mismatch(key, last).in1, key.end());
+    if (rest.size() < kLeastCompressedBytes) {
+      key_bytes_ += rest.size();
+      continue;
+    }
+    block += rest;
+    ++keys;
   }
+  end_block();
   run_.clear();
   run_bytes_ = 0;
 }
@@ -179,10 +211,11 @@ CopySizes::Sample CopySizes::Take(const store::CollectionView& collection) {
   for (const std::string& place : places) {
     const size_t first = documents.size();
     size_t bson = 0, keys = 0;
+    std::string last_id;
     for (store::Cursor cursor = collection.ScanDocuments({place, ""});
          cursor.Valid() && bson < kBlockBytes; cursor.Next()) {
       bson += documents.emplace_back(cursor.value()).size();
-      keys += NewKeyBytes(collection, cursor.document());
+      keys += NewKeyBytes(collection, cursor.document(), last_id);
     }
     if (bson == 0) continue;
     const double stored = CompressedBytes(std::span(documents).subspan(first));

@@ -249,6 +249,11 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
   std::vector<Work> wanted;
   wanted.reserve(tasks_.size());
   for (const auto& [record, task] : tasks_) wanted.push_back(task.work);
+  // A drain can lack room on a disk where a scan would have some. It may then need a drop.
+  std::vector<catalog::CollectionId> stuck_drains;
+  for (const auto& [record, failure] : failures_) {
+    if (failure.work.way == Work::Way::kReplay) stuck_drains.push_back(failure.work.collection);
+  }
   try {
     lock.unlock();
     const bool replaying = store_.finished_indexes().awaited() != kMaxPosition;
@@ -268,6 +273,9 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     const bool writes = std::ranges::any_of(plan.work, Builds);
     store_.ledger()->SetNeed(runtime::Claim::kJobs,
                              writes ? std::max(kRoundBytes, plan.in_place_bytes) : 0);
+    // Apply must wait only for turns that can go on without it.
+    if (replaying) plan.turns.clear();
+    for (const catalog::CollectionId id : stuck_drains) plan.turns.erase(id);
     store_.ledger()->SetTurnBytes(BytesOfTurns(store_, plan));
     wanted.insert(wanted.end(), plan.work.begin(), plan.work.end());
     DropComparisons(*snapshot, plan, wanted);

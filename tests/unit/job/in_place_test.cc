@@ -1,10 +1,13 @@
 #include "job/in_place.h"
 
 #include <filesystem>
+#include <thread>
 
 #include "effect/patch.h"
 #include "job/drain.h"
 #include "job/replay.h"
+#include "job/runner.h"
+#include "store/finished_indexes.h"
 #include "unit/job/fixture.h"
 
 namespace underway::job {
@@ -173,6 +176,53 @@ TEST_F(InPlaceTest, MigratesBothWaysUnderWritesThatItCannotLookUp) {
   }
 }
 
+TEST_F(InPlaceTest, ApplyDoesNotWaitForADrainThatHasNoRoom) {
+  Load(1500);
+  const catalog::JobId job = StartMigration(kFormat2);
+  RunUntil([&] { return Replaying(); });
+  held_.reset();
+  runtime::DiskLedger& ledger = *store().ledger();
+  ledger.SetLogElsewhere(UINT64_MAX);
+  ledger.SetNeed(runtime::Claim::kLog, 1 << 30);  // Stands for the sweeps of a large store.
+  disk_.free_bytes = 70 << 20;
+  Runner runner(store(), options_);
+  runner.Start();
+  const Deadline deadline = Clock::now() + std::chrono::minutes(1);
+  while (runner.State(job).note.find("disk space") == std::string::npos ||
+         ledger.ApplyWaitsForTurn()) {
+    ASSERT_LT(Clock::now(), deadline) << runner.State(job).note;
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
+TEST_F(InPlaceTest, ApplyDoesNotWaitForATurnThatWaitsForReplay) {
+  Load(200);
+  db_->Change(catalog::CreateCollection{"db.other", kFormat1});
+  db_->Put("db.other", {RandomDocument(0)});
+  const catalog::JobId job = StartMigration(kFormat2);
+  RunWithoutWritesUntil([&] { return Released(); });
+  held_.reset();
+  db_->Change(catalog::StartBuild{"db.other", {Spec("note", R"({"note": 1})")}, 0});
+  const catalog::Collection other = db_->Current()->Find("db.other")->definition();
+  store().Run([&](store::Step& step) { step.BeginIndex(other.id, other.indexes.back().id, {}); });
+  const store::Prefix index = db_->Current()->Find("db.other")->layout().live.targets.back().prefix;
+  // As if the build had ended at an entry that a crash then took from the store.
+  ASSERT_TRUE(store().finished_indexes().Save(other.id, {&index, 1}, Position(1'000'000), {}));
+  Reopen();
+  ASSERT_NE(store().finished_indexes().awaited(), kMaxPosition);
+
+  store().ledger()->SetLogElsewhere(UINT64_MAX);
+  disk_.free_bytes = 70 << 20;
+  Runner runner(store(), options_);
+  runner.Start();
+  const Deadline deadline = Clock::now() + std::chrono::minutes(1);
+  while (!runner.State(job).begun) {
+    ASSERT_LT(Clock::now(), deadline);
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  EXPECT_FALSE(store().ledger()->ApplyWaitsForTurn());
+}
+
 TEST_F(InPlaceTest, WaitsForItsTurnAndPrefersToKeepServing) {
   Load(1500);
   const catalog::JobId job = StartMigration(kFormat2);
@@ -305,6 +355,21 @@ TEST_F(InPlaceTest, TheGrowthCoversIdsThatNeighboursNoLongerShare) {
   EXPECT_GT(LiveBytes(View()), old_bytes + growth / 2);
 }
 
+TEST_F(InPlaceTest, TheSampleLeavesOutIdsThatTheOldIndexHoldsWhole) {
+  Load(0);
+  std::vector<bson::Document> documents;
+  for (int number = 0; number < 4000; ++number) {
+    bson::Builder out;
+    out.Add("_id", bson::Binary{RandomBytes(100)}).Add("firm", number % 40).OpenArray("tags");
+    for (int tag = 0; tag < 20; ++tag) out.Push(tag);
+    documents.push_back(out.Close().Finish());
+  }
+  db_->Put(kNs, documents);
+  store().Barrier();
+  StartMigration(kFormat2);
+  EXPECT_LT(CopySizes().Growth(View()), 4'000'000);  // The ids take 8 MB of either index.
+}
+
 TEST_F(InPlaceTest, TheMeasureCoversRunsThatRepeatKeysWhichAnIndexHoldsOnce) {
   Load(0);
   std::vector<std::string> links(2000);
@@ -323,6 +388,29 @@ TEST_F(InPlaceTest, TheMeasureCoversRunsThatRepeatKeysWhichAnIndexHoldsOnce) {
   for (const bson::Document& document : documents) meter.Add(document);
   // The index holds 1 MB of keys, and small runs 12 MB.
   EXPECT_GT(GrowthMeter::Growth(View(), meter.Finish()), 8'000'000);
+}
+
+TEST_F(InPlaceTest, TheMeasureCountsKeysAsCompressed) {
+  Load(0);
+  const std::string query = RandomBytes(500);
+  std::vector<bson::Document> documents;
+  for (int id = 0; id < 6000; ++id) {
+    bson::Builder out;
+    out.Add("_id", id).Add("firm", 1).Add("tags", bson::Binary{RandomBytes(8) + query});
+    documents.push_back(out.Finish());
+  }
+  db_->Put(kNs, documents);
+  store().Barrier();
+  const uint64_t old_bytes = LiveBytes(View());
+  StartMigration(kFormat2);
+  GrowthMeter meter(View());
+  for (const bson::Document& document : documents) meter.Add(document);
+  const uint64_t growth = GrowthMeter::Growth(View(), meter.Finish());
+  EXPECT_LT(growth, 1'000'000);  // The keys take 3 MB uncompressed.
+  room_in_place_ = uint64_t{1} << 30;
+  while (Round(/*writes=*/0)) continue;
+  ASSERT_EQ(View().format(), kFormat2);
+  EXPECT_LT(LiveBytes(View()), old_bytes + growth);
 }
 
 TEST_F(InPlaceTest, KeepsItsOldCopyIfAFewDocumentsThatNoSampleMeetsMakeTheNewOneTooLarge) {
