@@ -14,18 +14,24 @@ All checks were model-run, on one machine of 32 cores that was shared and often 
 | Fixes of history and members | Elections, forces, bridges and clocks | KB1570 to KB1575 |
 | Fixes of space and jobs | Two records on disks under 1 GB: 272,000 requests and 70 faults | KB1580 to KB1584. The records showed only KB121, KB443 and KB903 |
 | Fixes of mirrors and retries | 147 finishes under 497 faults, and 680 fuzzed finishes | KB1590 to KB1600 |
+| Core, on `df2a2858` | Six records, three with TLS, users and members of 0.6.0: 556,000 requests and 194 faults | KB1610 to KB1615. No new lost write or wrong answer |
+| Mirrors and clients, on `df2a2858` | 178 finishes under faults, 396 moves of firms, and streams over 2,810 transactions | KB1625 to KB1633 |
+| Operator's tools, on `df2a2858` | About 180 restores after faults, upgrades from both releases, and about 800 changes of members | KB1640 to KB1646 |
+| Queries and tight disks, on `df2a2858` | About 270,000 random queries, against MongoDB or across indexes and pages | KB1655 to KB1664 |
+| The fixes of those finds, and of older bugs | Four testers, of mirrors, jobs, history and space | KB1675 to KB1708, many of them caused by the fixes |
 
 The two extra views of an earlier mirror load were right: MongoDB's leader had forgotten its own.
 
 ## Leads that nobody has traced
 
-- In one record, two members kept 350 MiB of tables where a fresh copy had 81, and their jobs waited for space. Idle snapshots are the guess.
-- In another, a member that began on 0.6.0 gave three errors 239, 6 s after its restart.
-- Two restores near wrong clocks ended early, once each.
-- A MongoDB `$out` that the block cut short left its `tmp.agg_out.*`, and the target got that as an ordinary collection.
-- By reading, `abort --discard` drops an equal view or an empty collection that the target had before, and `check --accept unknown-block` stores its consent.
-- By reading, a leader of 0.6.1 may accept a statement job that a successor of 0.6.0 refuses.
-- A stored field whose name is U+FFFF and `textScore` takes the place of the score.
+- In one record, a member kept far more tables than a fresh copy, and its jobs waited for space. Three other such cases were idle snapshots and open cursors.
+- Once, a read gave a document that existed only while its user's right was revoked. The user had the right when the read began and when it ended.
+- Two flipped bits in a backup's manifest each passed `restore`, probably in fields that it does not use.
+- After a move that 0.6.0 finished, an application that shares the mirror's `root` login can write to MongoDB until a way back starts.
+- Revoking `root` from the mirror's login during a block changes nothing, and the lift gives it back.
+- A MongoDB `$out` of 30,000 documents, repeated without end, kept `finish` from passing or failing for 90 s.
+- A small update with `runAsJob` that a full disk interrupts gets error 11601, and does not search again.
+- In 270,000 random queries, one `$graphLookup` differed from MongoDB's.
 
 ## Runs of CI that failed
 
