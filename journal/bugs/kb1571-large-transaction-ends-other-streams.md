@@ -13,6 +13,8 @@
 **Streams of the transaction's own collections** still failed, since nothing held the log. Now a member without history keeps the log from each entry with such events for two minutes after it applies it,
 as it does for a member that is behind. That is a transaction's longest life, and as long again for streams. `test_a_log_without_history_is_held_for_its_events` shows it.
 
-**Not covered.** The hold ends at the log's limit, 256 MiB above `--log-retention-mb`, and at a restart. Past the limit no fix exists, since that is the size that the operator allowed. Keeping the hold through a
-restart would need a record in the store, and was not built: a restart ends the leader's transactions, and other members keep their holds. The stream says that its history is gone, as P10 allows.
-`tests/known/test_old_events.py` keeps the case.
+**Through a restart.** The log is its own record. For two minutes after a start, a member without history reads the older entries that it is about to trim, and stops at one with such events whose stamp is under two minutes
+old. A record in the store lost, since it is a new format, and would differ between members. `test_the_log_is_held_through_a_restart` shows it. The cost is that one reading, at up to 160 MiB a second.
+
+**Not covered.** The hold ends after two minutes, and at the log's limit, 256 MiB above `--log-retention-mb`. Past the limit no fix exists, since that is the size that the operator allowed. The stream says that its history
+is gone, as P10 allows. `tests/known/test_old_events.py` keeps the case.

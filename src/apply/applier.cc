@@ -15,6 +15,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "base/prefetch.h"
+#include "base/set_time.h"
 #include "catalog/change.h"
 #include "effect/entry.h"
 #include "store/finished_indexes.h"
@@ -396,6 +397,15 @@ void Applier::OnEntries(EntriesListener listener) {
 const RecentStamps& Applier::stamps() const { return state_->stamps; }
 
 Position Applier::FirstEventsAhead() const { return state_->events_ahead.First(); }
+
+bool Applier::HasFreshEventsAhead(std::string_view payload) {
+  const std::optional<Stamp> stamp = effect::StampOf(payload);
+  if (!stamp || std::chrono::milliseconds(SetMillis() - stamp->wall_ms) > kEventsAheadTime)
+    return false;
+  const effect::Entry entry = effect::Decode(payload);
+  const auto* tick = std::get_if<effect::Tick>(&entry.body);
+  return tick != nullptr && !tick->events_ahead.empty();
+}
 
 std::shared_ptr<const store::Snapshot> Applier::UnchangedSince(Position position) const {
   std::shared_ptr<const store::Snapshot> snapshot = state_->store.Current();

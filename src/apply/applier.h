@@ -40,6 +40,8 @@ class Applier {
   // The first entry with events of a transaction that may be open, or have just committed. Else
   // kMaxPosition. Any thread.
   Position FirstEventsAhead() const;
+  // Whether an entry has such events, going by its stamp. It is for those from before the start.
+  static bool HasFreshEventsAhead(std::string_view payload);
 
   // Called on the apply thread, with the snapshot just published, after each entry that changes
   // the catalog, and when an index is given up. It must not block. Listeners stay until the applier

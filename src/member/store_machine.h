@@ -30,6 +30,9 @@ class StoreMachine final : public replica::StateMachine {
   }
   const RecentStamps& stamps() override { return applier_.stamps(); }
   Position FirstEventsAhead() override { return applier_.FirstEventsAhead(); }
+  bool HasFreshEventsAhead(std::string_view payload) override {
+    return apply::Applier::HasFreshEventsAhead(payload);
+  }
   Position DurablePosition() override { return store_.DurablePosition(); }
   runtime::DiskLedger& ledger() override { return *store_.ledger(); }
   void UpdateLedger() override { store_.UpdateLedger(); }

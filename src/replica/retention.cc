@@ -33,6 +33,8 @@ constexpr uint64_t kTightRetentionBytes = 16 << 20;
 constexpr uint64_t kBacklogMarginBytes = 96 << 20;
 constexpr uint64_t kResumeBytes = 24 << 20;
 
+constexpr size_t kSearchBytes = 32 << 20;
+
 // Freeing a file can hold up the log's syncs.
 constexpr int kMostDropsPerRound = 4;
 
@@ -221,6 +223,25 @@ uint64_t Retention::LimitBytes(uint64_t held_bytes) const {
   return std::max(least, std::min({room / kDiskShare, openable, kStretchLimitBytes}));
 }
 
+// The last position that holds no fresh events from before the start. It reads only up to `until`,
+// and only so much at a time.
+Position Retention::BeforeEarlierEvents(const log::Log& log, Position until) try {
+  searched_ = std::max(searched_, log.base());
+  until = std::min(until, applied_at_start_);
+  if (searched_ >= applied_at_start_ || Clock::now() > search_until_) return kMaxPosition;
+  if (searched_ >= until) return searched_;
+  for (const raft::Entry& entry : log.Read(searched_ + 1, until, kSearchBytes)) {
+    if (entry.kind == raft::EntryKind::kData &&
+        resources_.machine.HasFreshEventsAhead(entry.payload.bytes())) {
+      break;
+    }
+    searched_ = entry.position;
+  }
+  return searched_;
+} catch (const Error&) {
+  return searched_ = kMaxPosition;  // No stream can read those entries either.
+}
+
 void Retention::Trim(const raft::Status& status, Position needed) {
   const std::shared_ptr<const log::Log> log = resources_.writer.log();
   const uint64_t keep = KeptBytes();
@@ -252,6 +273,9 @@ void Retention::Trim(const raft::Status& status, Position needed) {
   needed = std::min({needed, durable, NeededByMembers(log->index().base().position)});
   if (resources_.options.history_time.count() == 0) {
     needed = std::min(needed, machine.FirstEventsAhead() - 1);
+    const uint64_t least = log->base() == 0 ? std::min(keep, kShortHistoryBytes) : keep;
+    const Position next_base = log->TrimPoint(needed, least).value_or(Position(0));
+    needed = std::min(needed, BeforeEarlierEvents(*log, next_base));
   }
   std::optional<Position> base =
       std::max(log->TrimPoint(needed, keep), log->TrimPoint(durable, LimitBytes(held_bytes)));

@@ -63,6 +63,7 @@ class Retention {
   uint64_t KeptBytes() const;
   Room MeasureRoom(uint64_t unapplied) const;
   void MeasureSpace(const raft::Status& status, uint64_t counted);
+  Position BeforeEarlierEvents(const log::Log& log, Position until);
   void Trim(const raft::Status& status, Position needed);
   size_t KeepAsHistory(const log::Log& log, Position base);
   void ShrinkHistory();
@@ -87,6 +88,10 @@ class Retention {
   // Since the start or the last copy. Only growth beyond that is a backlog: a copy brings a long
   // log, and a member that took no entries while it applied those would need another copy.
   uint64_t least_unapplied_ = UINT64_MAX;
+  // The machine knows nothing of events in the entries that it had applied at the start.
+  const Position applied_at_start_ = resources_.machine.AppliedPosition();
+  const Deadline search_until_ = Clock::now() + std::chrono::minutes(2);
+  Position searched_ = 0;
   bool swept_ = false;
   std::atomic<bool> flushing_ = false;
   std::atomic<bool> freeing_ = false;

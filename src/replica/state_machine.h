@@ -41,6 +41,8 @@ class StateMachine {
   virtual const RecentStamps& stamps() = 0;
   // The first entry with events that streams may soon have to go back for. Any thread.
   virtual Position FirstEventsAhead() { return kMaxPosition; }
+  // Whether this entry, which may be from before the start, still is such a one.
+  virtual bool HasFreshEventsAhead(std::string_view /*payload*/) { return false; }
   // No crash takes the state back before this position. Any thread.
   virtual Position DurablePosition() = 0;
   // Of the disk that it is stored on. UpdateLedger enters its needs there. Any thread.

@@ -47,7 +47,7 @@ def test_an_old_update_of_very_many_fields_reaches_a_stream(make_set, release_0_
     assert outcome(kind) in ("update", "replace")
 
 
-@known_bug("KB1571", "a restart ends the hold on the log for a large transaction's events")
-def test_a_stream_gives_a_large_transaction_after_a_restart(make_set):
+@known_bug("KB1571", "the log is held only two minutes for a large transaction's events")
+def test_a_stream_gives_a_large_transaction_whose_commit_is_still_in_the_log(make_set):
     shop, token = commit_and_lose_early_entries(make_set, "scans")
     assert outcome(lambda: shop.scans.watch(resume_after=token).next()["ns"]["coll"]) == "scans"

@@ -6,7 +6,7 @@ import time
 import pytest
 from harness import wait_until
 from job_tools import make_leader
-from replica_tools import SHORT_RETENTION, segments, write_padding
+from replica_tools import SHORT_RETENTION, segments, shift_clock, write_padding
 from stream_tools import RandomWrites, contents, replay, take, take_through
 
 IMAGES = {"changeStreamPreAndPostImages": {"enabled": True}}
@@ -80,8 +80,8 @@ def test_a_log_without_history_is_held_for_its_events(make_set):
             assert stream.next()["fullDocument"]["version"] == 1
 
 
-def commit_and_lose_early_entries(make_set, watched):
-    """Returns the database, and a token from just before the commit."""
+def commit_late(make_set, watched):
+    """Returns the set, its last segment with early entries, and a token from before the commit."""
     members = make_set(1, ["--log-retention-mb", 32])
     [member] = members.members
     shop = members.client.shop
@@ -95,10 +95,26 @@ def commit_and_lose_early_entries(make_set, watched):
         with shop[watched].watch() as stream:
             token = stream.resume_token
         session.commit_transaction()
-    member.restart()  # It forgets that it held the log.
+    return members, early, token
+
+
+def commit_and_lose_early_entries(make_set, watched):
+    members, early, token = commit_late(make_set, watched)
+    [member] = members.members
+    shift_clock(member, 3600)  # After this restart, the hold on the log has run out.
+    member.restart()
     members.leader()
     wait_until(lambda: segments(member)[0] > early, "the log to be trimmed")
-    return shop, token
+    return members.client.shop, token
+
+
+def test_the_log_is_held_through_a_restart(make_set):
+    """KB1571"""
+    members, _, token = commit_late(make_set, "scans")
+    members.members[0].stop()  # So it replays nothing.
+    members.start()
+    time.sleep(1)  # The log would be trimmed five times a second.
+    assert members.client.shop.scans.watch(resume_after=token).next()["ns"]["coll"] == "scans"
 
 
 def test_a_stream_of_another_collection_does_not_need_its_early_entries(make_set):
