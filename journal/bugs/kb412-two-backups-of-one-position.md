@@ -29,4 +29,13 @@ reads the last 64 KiB of each file. Members that cannot prove their base now cop
 
 **What stays open, and why.** Two stores that an earlier release has already joined agree in set, term, position and every id, and may differ in any one document.
 So nothing short of reading both whole can tell them apart, and that cannot come before a member serves in a rolling upgrade. Nor does anything say which is right, so
-a repair could destroy the only good copy. A comparison in the background is possible, and was not built: `underway index verify` is that comparison.
+a repair could destroy the only good copy. `underway index verify` makes that comparison when an operator asks.
+
+**Tried in code, and undone.** In a prototype of about 35 lines, a new leader logged a pin at set version 8. Each member hashed all its documents at that pin, and put the sum into its job report, where the leader compared them.
+In one run each, with one document, the leader named the odd member within 0.6 s of its election in sets of two and three, and named none in a set with equal data. But it fixes nothing, and the expected failure still failed:
+
+- Every member went on serving its own answer. In a set of two no majority can say which is right, and in a larger one the majority may be the ones on the wrong backup.
+- Acting on the sums means that members stop serving, or set their stores aside, on one comparison. A mistake in it, such as a pin during a migration, would do that to healthy sets. There was no time to test that.
+- The pin is not durable, and nothing records a finished comparison. So every new leader would make all members read all their data again.
+
+A sound version is a job, with a durable snapshot, a pace and a verdict in the catalog, and then an operator's choice of the copy to keep. That is possible, and is not built.
