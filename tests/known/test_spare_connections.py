@@ -18,6 +18,6 @@ def test_a_pymongo_retry_on_a_young_spare_connection_gets_its_reply(make_set):
         connect_as("PyMongo|async", member) as silent,
         connect_as("PyMongo|async", member) as spare,
     ):
-        reply = first.command(write)
+        reply = silent.command(write)
         time.sleep(2.5)  # A twin on a connection that was open would come sooner.
         assert spare.command(write).get("upserted") == reply["upserted"]
