@@ -10,6 +10,6 @@
 
 **What lost.** Noting both sides at once would refuse the times just after every true correction, which `test_clocks_that_are_put_right_in_a_long_outage_leave_only_their_error_in_doubt` restores.
 
-**Limits.** Until the clocks are put right, the archiver sees the same as after a true correction, and so does not refuse. The same holds if that takes over an hour, or if it does not run throughout.
+**Limits.** Until the clocks are put right, the archiver sees the same as after a true correction, and so does not refuse. The same holds if that takes over an hour, or if it does not run throughout. `tests/known/test_unseen_setback.py` keeps that case.
 
 **Tests.** `ClockWitnessTest.ClocksThatLeapBackToTheRightTimePutTheOutageInDoubt` and `AMemberThatOnlyLaggedLeavesNoDoubt`.

@@ -48,3 +48,19 @@ def test_a_restore_into_that_freeze_has_no_later_write_or_fails(make_set, tmp_pa
         end = shifted(1)
         wait_until(lambda: end < archive.status()["latest"] <= instant(), "the archive")
     assert notes_at(make_set, archive, during) in (None, [])
+
+
+@known_bug("KB1703", "only a running archiver sees that a member came back with a slow clock")
+def test_a_restore_into_an_outage_that_ended_on_a_slow_clock_has_no_later_write(make_set, tmp_path):
+    members, member = one_member_with_a_clock(make_set)
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        archive.kill()
+        member.stop()
+        during = instant()
+        shift_clock(member, -3600)
+        members.start().client.shop.notes.insert_one({"_id": "after the outage"})
+        shift_clock(member, 0)
+        members.client.shop.other.insert_one({})
+        archive.start()
+        archive.reach()
+    assert notes_at(make_set, archive, during) in (None, [])
