@@ -65,6 +65,14 @@ std::set<catalog::CollectionId> Migrating(const store::Store& store) {
   return migrating;
 }
 
+// Whether a turn has got so far that it waits for no reader.
+bool IsPastReaders(const store::Snapshot& snapshot) {
+  return std::ranges::any_of(snapshot.unfinished(), [](const store::CollectionView& each) {
+    const store::Layout& layout = each.layout();
+    return layout.released() || (layout.deferral && layout.deferral->replaying());
+  });
+}
+
 }  // namespace
 
 bool StepAside::Update(const replica::Status& status, bool can_read, int set_version, bool wanted) {
@@ -97,6 +105,9 @@ bool StepAside::Update(const replica::Status& status, bool can_read, int set_ver
                     : "waiting for a majority of other members to serve, to migrate in place";
   } else if (!defers && !wanted) {
     next.wait = "stepping aside to migrate in place";
+  } else if (defers && IsPastReaders(*store_.Current())) {
+    // The plan may see the turn end first, and the next collection has readers of its own.
+    next.wait = "waiting for another migration in place";
   }
   if (defers) NarrowPins();
   const std::string reader = wanted && !defers ? LongReader() : "";

@@ -3,10 +3,13 @@
 #include <filesystem>
 #include <thread>
 
+#include "apply/pins.h"
+#include "base/set_version.h"
 #include "effect/patch.h"
 #include "job/drain.h"
 #include "job/replay.h"
 #include "job/runner.h"
+#include "job/step_aside.h"
 #include "store/finished_indexes.h"
 #include "unit/job/fixture.h"
 
@@ -221,6 +224,28 @@ TEST_F(InPlaceTest, ApplyDoesNotWaitForATurnThatWaitsForReplay) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
   EXPECT_FALSE(store().ledger()->ApplyWaitsForTurn());
+}
+
+// The plan sees the end of a turn before the standing does.
+TEST_F(InPlaceTest, ATurnsStandingLetsNoOtherCollectionBegin) {
+  Load(1000);
+  Commit(StartMigration(kFormat2));
+  RunWithoutWritesUntil([&] { return Released(); });
+  replica::Status status{.self = "learner", .leader = "leader"};
+  status.members = {{.id = "learner", .voter = false},
+                    {.id = "leader", .reachable = true, .state = replica::State::kPrimary}};
+  apply::Pins pins;
+  StepAside aside(store(), [] { return false; }, pins);
+  aside.Update(status, /*can_read=*/true, kSetVersion7, /*wanted=*/true);
+  standing_ = aside.standing();
+  ASSERT_TRUE(standing_.has_turn);
+  ExpectEnd(kFormat2);
+
+  StartMigration(kFormat1);
+  standing_.may_ask = true;
+  const Plan plan = TightPlan();
+  ASSERT_TRUE(plan.unfinished.at(Definition().migration).wants_aside);
+  EXPECT_THAT(plan.work, IsEmpty());
 }
 
 TEST_F(InPlaceTest, WaitsForItsTurnAndPrefersToKeepServing) {
