@@ -57,7 +57,7 @@ void Batch::Mark(const BoundTarget& bound, uint32_t bits) {
 }
 
 // Follows DiffAll, unless the change is deferred. Its old version may then be unknown, so the new
-// one counts too.
+// one counts too. So does a new version in a layer, which marks a target even if it is withdrawn.
 void Batch::MarkUnfed(const DocumentChange& change, bool deferred) {
   const CollectionView& collection = *change.collection;
   const CollectionSchema& schema = *collection.schema_;
@@ -89,7 +89,7 @@ void Batch::MarkUnfed(const DocumentChange& change, bool deferred) {
     };
     if (old) mark(*old, last);
     for (const bson::View version : change.superseded) mark(version, last);
-    if (deferred && !last.empty()) mark(last, bson::View());
+    if ((deferred || layer_ != nullptr) && !last.empty()) mark(last, bson::View());
     KeepMarks(schema, unfed.index, bits);
   }
 }

@@ -103,6 +103,11 @@ CollectionSchema::CollectionSchema(std::shared_ptr<const catalog::Collection> de
     }
   };
   bind_copy(layout.live, true);
+  // See Step::RecordMarks.
+  if (earlier != nullptr && earlier->definition->format != definition->format &&
+      targets.front().multikey != 0) {
+    targets.front().multikey = ReadMultikey(database, targets.front().target.prefix);
+  }
   const auto add = [&](const catalog::Index& index) {
     const auto bound = std::ranges::find(targets, index.id,
                                          [](const BoundTarget& each) { return each.target.index; });

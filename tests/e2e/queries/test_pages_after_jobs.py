@@ -5,6 +5,8 @@ from driver_tools import ready_indexes
 from harness import wait_until
 from job_tools import Job
 from migrations.test_service_during_a_turn import make_tight
+from pymongo import IndexModel
+from pymongo.errors import DuplicateKeyError
 
 QUERY = {"lines": {"$elemMatch": {"amount": {"$lte": 20, "$gte": 10}}}}
 INDEX = {"key": {"lines.amount": 1}, "name": "amount"}
@@ -95,6 +97,52 @@ def test_a_member_that_clusters_later(make_set):
     )
     await_format([late], 2)
     assert_one_order(members, {}, sort=[("firm", -1)])
+
+
+@pytest.mark.parametrize("array_stays", [False, True])
+def test_a_member_that_misses_a_migration_and_its_reversal(make_set, array_stays):
+    members = make_set(3)
+    c, late = members.client.shop.c, members.followers()[0]
+    c.database.command("create", "c", storageFormat=2, clusterBy="firm")
+    c.insert_many({"_id": n, "firm": 1} for n in range(6))
+    c.insert_one({"_id": "draft", "firm": [7]})
+    if not array_stays:
+        c.delete_one({"_id": "draft"})
+    members.wait_until_caught_up()
+    late.stop()
+    c.database.command("migrate", "c", to=1)
+    await_format(members.running(), 1)
+    wait_until(lambda: c.database.command("migrate", "c", to=2, clusterBy="firm"))
+    await_format(members.running(), 2)
+    for _ in range(2):
+        members.start().wait_until_caught_up()
+        await_format([late], 2)
+        assert_one_order(members, {"firm": {"$lt": 5}}, sort=[("firm", -1)])
+        assert len(list(late.client.shop.c.find({"firm": 7}))) == array_stays
+        late.stop()
+
+
+def test_a_member_that_builds_after_a_large_update_has_failed(make_set):
+    members = make_set(3)
+    c, late = six_orders(members), members.followers()[0]
+    c.create_indexes([IndexModel("count", unique=True, sparse=True)], commitQuorum=3)
+    c.insert_many({"_id": n, "count": 2 * n} for n in range(10, 1001))
+    c.insert_one({"_id": -1, "count": 2001})
+    update = {"$set": {"lines": DRAFT["lines"], "text": "x" * 4000}, "$inc": {"count": 1}}
+
+    def fail_after_its_pieces():
+        with pytest.raises(DuplicateKeyError):
+            c.update_many({"_id": {"$gte": 10}}, update)
+
+    without(
+        members,
+        late,
+        lambda: c.database.command("createIndexes", "c", indexes=[INDEX], docsPerSecond=1000),
+        lambda job: [job.await_phase(member, "done") for member in members.running()],
+        fail_after_its_pieces,
+    )
+    wait_until(lambda: "amount" in ready_indexes(late.client.shop.c), "the late build")
+    assert_one_order(members)
 
 
 def turn_around(make_set, write, before=None):
