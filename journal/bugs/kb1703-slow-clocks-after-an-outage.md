@@ -13,3 +13,6 @@
 **Limits.** Until the clocks are put right, the archiver sees the same as after a true correction, and so does not refuse. The same holds if that takes over an hour, or if it does not run throughout. `tests/known/test_unseen_setback.py` keeps that case.
 
 **Tests.** `ClockWitnessTest.ClocksThatLeapBackToTheRightTimePutTheOutageInDoubt` and `AMemberThatOnlyLaggedLeavesNoDoubt`.
+
+**Not fixed.** The random run that first showed the bug still did so once after the fix, beside a running archiver. All clocks were 3 s slow for 2 s, just after a change of leader and while the followers were paused. A restore to a time in
+that election had 22 or 23 later writes. The archiver had noted no doubt for it. The cause was not traced.
