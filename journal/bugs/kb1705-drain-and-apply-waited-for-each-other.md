@@ -6,8 +6,10 @@
 
 **Cause.** Apply waited for a turn down to 36 MiB free, where a scan stops. A drain also leaves room for sweeps, so in a large store it stops much sooner.
 
-**Fix.** Apply does not wait for a turn whose drain has failed, until that goes on again.
+**First fix.** Apply does not wait for a turn whose drain has failed, until that goes on again.
 
 **Rejected.** Ending the wait whenever a drain would have no room. A scan can still use that room, and frees more as it ends.
 
-**Test.** `InPlaceTest.ApplyDoesNotWaitForADrainThatHasNoRoom`.
+**Fix.** The whole wait was then undone, for [KB1709](kb1709-a-waiting-member-is-no-spare.md), and the first fix and its unit test went with it.
+
+**Test.** `tests/e2e/migrations/test_full_turn.py` shows that apply does not wait for a turn.

@@ -6,6 +6,8 @@
 
 **Cause.** No job runs until replay has reached the end of such a build. Apply waited for the turn all the same.
 
-**Fix.** Apply waits for no turn until it has reached that position.
+**First fix.** Apply waits for no turn until it has reached that position.
 
-**Test.** `InPlaceTest.ApplyDoesNotWaitForATurnThatWaitsForReplay`.
+**Fix.** The whole wait was then undone, for [KB1709](kb1709-a-waiting-member-is-no-spare.md), and the first fix and its unit test went with it.
+
+**Test.** `tests/e2e/migrations/test_full_turn.py` shows that apply does not wait for a turn.

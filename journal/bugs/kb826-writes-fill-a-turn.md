@@ -1,6 +1,6 @@
 # KB826: the writes of a turn fill the member's disk
 
-This bug is partly open. Independent, model-run checks found it, and [an earlier fix](kb825-a-turn-that-the-set-could-not-spare.md) narrowed it.
+This bug is open. Independent, model-run checks found it, and [an earlier fix](kb825-a-turn-that-the-set-could-not-spare.md) narrowed it.
 
 **How it shows.** A member with 442 MiB free began a turn on a collection of 300 MB, and every document was replaced once. The buffer left 94 MiB. The scan stopped at 43% with 15 MiB free,
 and had not gone on a minute later. The collection had not grown, so the disk was large enough for it.
@@ -13,15 +13,14 @@ and had not gone on a minute later. The collection had not grown, so the disk wa
 | Have the leader refuse the collection's writes | One member's reads would be bought with the whole set's writes, for hours |
 | Copy another member in its place | The copy fits only if the member first destroys its own store |
 
-**Fix, where the others can keep the log.** The first option is harmful only if they cannot. At its release a turn now records the most that it will take: both copies' measured sizes, and the tables
+**A fix that was undone.** It worked as follows. The first option is harmful only if they cannot. At its release a turn records the most that it will take: both copies' measured sizes, and the tables
 and runs that it cannot free yet. Apply waits while the free space is under what is left of that, and 96 MiB. It does so only while every other voter serves, and would keep at least as much log as this
 member could still have applied. So the wait never causes a copy that applying would have avoided. It ends too if the turn has no room left anyway, so that a drop can make some.
 
 **What failed.** The log's next segment took the room of a turn that had only 80 MiB, so it is allowed for. With 130 MiB left by another program, which is less than the turn needs, the member still waits for space.
 
-**Test.** `tests/e2e/migrations/test_full_turn.py`. Its earlier form left 20 MiB by a filler, which stood for earlier writes. It now makes those writes, and makes sure that the member takes a turn, which it sometimes did not.
+**Why it was undone.** A model-run test found three bugs in it. Twice, apply and the turn waited for each other ([KB1705](kb1705-drain-and-apply-waited-for-each-other.md),
+[KB1708](kb1708-turn-and-replay-waited-for-each-other.md)), which could be mended. But a member that waits soon acknowledges nothing, even where its turn would have fitted. One death then stopped
+the set's writes for 12 s ([KB1709](kb1709-a-waiting-member-is-no-spare.md)), which is worse than one member's lost reads.
 
-**Cost.** While apply waits, no entry could end a pause or lift a rate limit, so the turn runs at full speed. The member soon acknowledges no writes, as when its disk is full.
-
-**Still open** if the other members are short of disk too. The writes of a turn must be kept somewhere until it ends: in its buffer, or in the others' logs. If neither has room, only refusing the set's
-writes would save the member, and one member's reads are not worth that. `tests/known/test_full_turn_in_a_tight_set.py` shows it. To get the member back, add space, or empty it so that it copies another.
+**Test.** `tests/known/test_buffer_fills_a_turn.py`. To get the member back, add space, or empty it so that it copies another.

@@ -71,10 +71,7 @@ void Release::TakeTables() {
       std::clamp(snapshot->StoredBytes(documents) / kPieceBytes, kLeastPieces, kMostPieces);
   std::string cuts;
   for (const std::string& cut : collection.SplitPoints({}, pieces)) PutBytes(cuts, cut);
-  const auto tables =
-      DurableSnapshot::Take(env_.store, work_.collection, {&documents, 1}, kReleased);
-  tables->SetNote(cuts);
-  tables->SetPeakBytes(PeakInPlace(collection, growth));
+  DurableSnapshot::Take(env_.store, work_.collection, {&documents, 1}, kReleased)->SetNote(cuts);
   env_.store.Run([&](store::Step& step) { step.ReleaseLive(work_.collection, checksums); });
   env_.store.Barrier();
   sum_.reset();

@@ -284,9 +284,6 @@ class Planner {
     Unfinished& unfinished =
         plan_.unfinished[work.job] = {.record = work.record, .begun = true, .may_switch = true};
     unfinished.buffered = *collection.targets().front().buffered;
-    if (!inputs_.copying && (layout.released() || layout.deferral->replaying())) {
-      plan_.turns[work.collection] = layout.released() ? SavedBytes(collection, work) : 0;
-    }
     if (IsPaused(work) && !standing.needed &&
         (layout.released() || collection.format() == wanted)) {
       unfinished.note = kPaused;
@@ -534,11 +531,6 @@ bool StillFitsInPlace(const store::CollectionView& collection, const Work& work,
   return UnfreedBytes(collection) + GrowthToCome(collection, work, sizes) +
              kInPlaceSlackBytes / 4 <=
          room.in_place_bytes;
-}
-
-uint64_t PeakInPlace(const store::CollectionView& collection, uint64_t growth) {
-  const uint64_t live = LiveBytes(collection);
-  return live + growth + std::max(UnfreedBytes(collection), live / 6);
 }
 
 std::map<catalog::JobId, uint64_t> DocumentsLeft(const store::Snapshot& snapshot) {

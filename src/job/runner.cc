@@ -46,17 +46,6 @@ bool Builds(const Work& work) {
   return work.kind == Work::Kind::kBuild || work.kind == Work::Kind::kMigrate;
 }
 
-// What they may yet add to the disk.
-uint64_t BytesOfTurns(store::Store& store, const Plan& plan) {
-  constexpr uint64_t kSlackBytes = 64 << 20;  // For the log's next segment.
-  uint64_t bytes = 0;
-  for (const auto& [collection, saved] : plan.turns) {
-    const uint64_t room = store::DurableSnapshot::BytesBelowPeak(store, collection).value_or(0);
-    bytes += room - std::min(room, saved) + kSlackBytes;
-  }
-  return bytes;
-}
-
 bool Edits(const Work& work, catalog::CollectionId collection) {
   return work.kind != Work::Kind::kVerdict && work.collection == collection && collection != 0;
 }
@@ -106,7 +95,6 @@ void Runner::Stop() {
   lock.unlock();
   for (auto& [record, task] : tasks_) task.thread.join();
   KeepProgress();
-  store_.ledger()->SetTurnBytes(0);
 
   lock.lock();
   plan_ = {};
@@ -249,19 +237,12 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
   std::vector<Work> wanted;
   wanted.reserve(tasks_.size());
   for (const auto& [record, task] : tasks_) wanted.push_back(task.work);
-  // A drain can lack room on a disk where a scan would have some. It may then need a drop.
-  std::vector<catalog::CollectionId> stuck_drains;
-  for (const auto& [record, failure] : failures_) {
-    if (failure.work.way == Work::Way::kReplay) stuck_drains.push_back(failure.work.collection);
-  }
   try {
     lock.unlock();
     const bool replaying = store_.finished_indexes().awaited() != kMaxPosition;
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     inputs.room = DiskRoom::Of(store_.UpdateLedger());
     if (inputs.room.bytes > 0 || snapshot->unfinished().empty()) had_room_at_ = Clock::now();
-    // While apply waits, no entry could end a pause.
-    inputs.standing.needed |= store_.ledger()->ApplyWaitsForTurn();
     inputs.long_without_room = Clock::now() - had_room_at_ > kLongWithoutRoom;
     Plan plan = MakePlan(*snapshot, inputs);
     if (plan.discards_for_space) {
@@ -273,10 +254,6 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     const bool writes = std::ranges::any_of(plan.work, Builds);
     store_.ledger()->SetNeed(runtime::Claim::kJobs,
                              writes ? std::max(kRoundBytes, plan.in_place_bytes) : 0);
-    // Apply must wait only for turns that can go on without it.
-    if (replaying) plan.turns.clear();
-    for (const catalog::CollectionId id : stuck_drains) plan.turns.erase(id);
-    store_.ledger()->SetTurnBytes(BytesOfTurns(store_, plan));
     wanted.insert(wanted.end(), plan.work.begin(), plan.work.end());
     DropComparisons(*snapshot, plan, wanted);
     if (replaying) plan.work.clear();
@@ -402,8 +379,7 @@ void Runner::Follow(const store::Snapshot& snapshot) {
     const auto [it, added] = tasks_.try_emplace(work.record);
     Task& task = it->second;
     const catalog::Job* job = snapshot.catalog().FindJob(work.job);
-    const bool hurried = work.way != Work::Way::kBeside &&
-                         (hooks_.standing().needed || store_.ledger()->ApplyWaitsForTurn());
+    const bool hurried = work.way != Work::Way::kBeside && hooks_.standing().needed;
     task.throttle.SetRate(job != nullptr && !hurried ? job->docs_per_second : 0);
     if (!added) continue;
     task.work = work;

@@ -132,8 +132,8 @@ void ApplyThread::Work() {
 
 // A flush cannot be given up, so nothing may enter the memtables that would not fit on the disk.
 bool ApplyThread::HasRoom(uint64_t bytes) {
+  if (bytes == 0) return listener_.has_room();
   runtime::DiskLedger& ledger = machine_.ledger();
-  if (bytes == 0) return !ledger.ApplyWaitsForTurn() && listener_.has_room();
   const bool fits =
       ledger.Room(runtime::Claim::kFlushes) >= ledger.need(runtime::Claim::kFlushes) + bytes;
   ledger.SetNeed(runtime::Claim::kWrites, fits ? 0 : bytes);

@@ -47,7 +47,6 @@ void Retention::Run() {
   Guard([this] {
     while (resources_.threads.Sleep(kInterval)) {
       const std::vector<MemberStatus> members = tracker_.status().members;
-      ledger_.SetLogElsewhere(LogKeptFor(tracker_.status(), resources_.options));
       const Position needed = checkpoints_.Tidy(members);
       tracker_.ReportNeedsStandstill(checkpoints_.NeedsStandstill(members, room_));
       const std::lock_guard storage(resources_.storage_mutex);

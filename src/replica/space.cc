@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "raft/quorum.h"
-#include "replica/retention.h"
 
 namespace underway::replica {
 namespace {
@@ -45,20 +44,6 @@ Room RoomOfMajority(std::span<const MemberStatus> members, const Room& assumed) 
     if (bytes.size() >= majority) room.*use = bytes[majority - 1];
   }
   return room;
-}
-
-uint64_t LogKeptFor(const Status& status, const Options& options) {
-  uint64_t bytes =
-      options.log_stretches ? Retention::kStretchLimitBytes : options.log_retention_bytes;
-  size_t others = 0;
-  for (const MemberStatus& member : status.members) {
-    if (!member.voter || member.id == status.self) continue;
-    const bool serves = member.state == State::kPrimary || member.state == State::kSecondary;
-    if (!member.reachable || !serves || !member.room) return 0;
-    ++others;
-    bytes = std::min(bytes, member.room->writes / Retention::kDiskShare);  // Any may come to lead.
-  }
-  return others >= 2 && !status.leader.empty() ? bytes : 0;
 }
 
 Error NearlyFull(std::string_view consequence) {

@@ -78,19 +78,7 @@ uint64_t DiskLedger::SweepBytes() const {
   return std::min(Beyond(need(Claim::kCompactions), need(Claim::kFlushes)) / 2, kMostSweepBytes);
 }
 
-bool DiskLedger::ApplyWaitsForTurn() const {
-  const uint64_t turn = turn_bytes_;
-  if (turn == 0) return false;
-  const uint64_t line = turn + Margin(Claim::kWrites) + need(Claim::kFlushes);
-  if (line + reserved_ > log_elsewhere_) return false;
-  // A turn that has no room left needs the deletes and drops that would make some.
-  const uint64_t available = available_();
-  return available < line && available > Margin(Claim::kWrites) + kReserveStepBytes;
-}
-
-uint64_t DiskLedger::RoomForEntries() const {
-  return ApplyWaitsForTurn() ? 0 : Beyond(Room(Claim::kFlushes), SweepBytes());
-}
+uint64_t DiskLedger::RoomForEntries() const { return Beyond(Room(Claim::kFlushes), SweepBytes()); }
 
 // A table is rewritten together with a piece of the one above it. The largest may be yet to come.
 uint64_t DiskLedger::RewriteBytes() const {

@@ -15,7 +15,6 @@ namespace fs = std::filesystem;
 
 constexpr const char* kList = "tables";
 constexpr const char* kNote = "note";
-constexpr const char* kPeak = "peak";
 
 using Use = DurableSnapshot::Use;
 
@@ -228,27 +227,6 @@ void DurableSnapshot::ParseList(std::string_view list) {
 void DurableSnapshot::SetNote(std::string_view note) { files_.WriteChecked(kNote, note); }
 
 std::optional<std::string> DurableSnapshot::Note() const { return files_.ReadDispensable(kNote); }
-
-void DurableSnapshot::SetPeakBytes(uint64_t bytes) {
-  files_.WriteChecked(kPeak, std::to_string(bytes));
-}
-
-std::optional<uint64_t> DurableSnapshot::BytesBelowPeak(Store& store,
-                                                        catalog::CollectionId collection) {
-  const std::shared_ptr<Database> database = store.database();
-  rocksdb::Env& env = *database->db().GetEnv();
-  const fs::path directory = DirectoryOf(*database, collection, Use::kReleased);
-  if (!env.FileExists(directory / kPeak).ok()) return std::nullopt;
-  const engine::Files files(env, directory);
-  const std::optional<std::string> peak = files.ReadDispensable(kPeak);
-  if (!peak) return std::nullopt;
-  uint64_t left = std::strtoull(peak->c_str(), nullptr, 10);
-  for (const std::string& name : files.List()) {
-    uint64_t bytes = 0;  // The scan may have just freed it.
-    if (env.GetFileSize(directory / name, &bytes).ok()) left -= std::min(left, bytes);
-  }
-  return left;
-}
 
 void DurableSnapshot::ReleaseTables() {
   tables_.clear();

@@ -1,4 +1,4 @@
-"""Writes during a turn in place leave it the room that it needs to end."""
+"""A member has little room left during its turn in place."""
 
 import os
 import shutil
@@ -6,10 +6,9 @@ import shutil
 from disks.test_large_writes_on_small_disks import await_measurement
 from harness import wait_until
 from job_tools import Invoices
-from migrations.test_migration_in_place import serves
-from migrations.test_service_during_a_turn import await_release
 from own_disk import own_disk
-from pymongo import ReplaceOne
+from pymongo import WriteConcern
+from replica_tools import preload
 
 
 def leave_free(member, megabytes):
@@ -20,37 +19,25 @@ def leave_free(member, megabytes):
             os.posix_fallocate(filler.fileno(), filler.tell(), more)
 
 
-def replace_all_during_a_turn(members, free_mib, times, patience=120):
+def test_it_still_acknowledges_writes(make_set):
+    """KB1709"""
+    members = make_set(3, flags=["--cache-mb", 64], start=False)
     tight = members.members[2]
+    preload(tight, "held_runs")
     with own_disk(tight, 600):
         invoices = Invoices(members.start(), count=600)
-        ids = list(invoices.model)
-
-        def replace_all():
-            for part in range(20):
-                batch = [ReplaceOne({"_id": n}, {"a": os.urandom(100_000)}) for n in ids[part::20]]
-                wait_until(lambda batch=batch: invoices.collection.bulk_write(batch), "a batch")
-
-        replace_all()
+        for n in invoices.model:
+            invoices.collection.replace_one({"_id": n}, {"a": os.urandom(100_000)})
         members.wait_until_caught_up()
         for _ in range(2):  # It gives spare files back. Then a turn fits, but no second copy.
             leave_free(tight, 265)
             await_measurement(tight)
-        job = invoices.migrate(2, rate=1)
-        await_release([tight], job)
-        if "in place, for lack of room" not in tight.log():
-            raise RuntimeError("the member migrates beside its old copy")
-        leave_free(tight, free_mib)
-        for _ in range(times):
-            replace_all()
-        job.limit(0)
-        wait_until(lambda: serves(tight), "it to serve again", timeout=patience)
-        members.wait_until_caught_up()
-        assert tight.client.shop.command("validate", "invoices")["valid"]
-
-
-def test_a_turn_ends_if_every_document_is_replaced_meanwhile(make_set):
-    """It fits in the 165 MiB that are free, but not beside the buffer and the log."""
-    replace_all_during_a_turn(
-        make_set(3, flags=["--cache-mb", 64], start=False), free_mib=165, times=3
-    )
+        invoices.migrate(2)
+        wait_until(lambda: any(tight.dir.glob("store/*/released/*/*.sst")), "the release")
+        leave_free(tight, 90)
+        await_measurement(tight)
+        other = members.client.shop.other.with_options(
+            write_concern=WriteConcern(w=3, wtimeout=60_000)
+        )
+        for _ in range(10):
+            other.replace_one({"_id": 0}, {"a": os.urandom(100_000)}, upsert=True)

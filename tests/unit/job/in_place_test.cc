@@ -1,16 +1,13 @@
 #include "job/in_place.h"
 
 #include <filesystem>
-#include <thread>
 
 #include "apply/pins.h"
 #include "base/set_version.h"
 #include "effect/patch.h"
 #include "job/drain.h"
 #include "job/replay.h"
-#include "job/runner.h"
 #include "job/step_aside.h"
-#include "store/finished_indexes.h"
 #include "unit/job/fixture.h"
 
 namespace underway::job {
@@ -177,75 +174,6 @@ TEST_F(InPlaceTest, MigratesBothWaysUnderWritesThatItCannotLookUp) {
     ExpectEnd(format);
     EXPECT_GT(patches_, 0);
   }
-}
-
-TEST_F(InPlaceTest, ApplyDoesNotWaitForADrainThatHasNoRoom) {
-  Load(1500);
-  const catalog::JobId job = StartMigration(kFormat2);
-  RunUntil([&] { return Replaying(); });
-  held_.reset();
-  runtime::DiskLedger& ledger = *store().ledger();
-  ledger.SetLogElsewhere(UINT64_MAX);
-  ledger.SetNeed(runtime::Claim::kLog, 1 << 30);  // Stands for the sweeps of a large store.
-  disk_.free_bytes = 70 << 20;
-  Runner runner(store(), options_);
-  runner.Start();
-  const Deadline deadline = Clock::now() + std::chrono::minutes(1);
-  while (runner.State(job).note.find("disk space") == std::string::npos ||
-         ledger.ApplyWaitsForTurn()) {
-    ASSERT_LT(Clock::now(), deadline) << runner.State(job).note;
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  }
-}
-
-TEST_F(InPlaceTest, ApplyDoesNotWaitForATurnThatWaitsForReplay) {
-  Load(200);
-  db_->Change(catalog::CreateCollection{"db.other", kFormat1});
-  db_->Put("db.other", {RandomDocument(0)});
-  const catalog::JobId job = StartMigration(kFormat2);
-  RunWithoutWritesUntil([&] { return Released(); });
-  held_.reset();
-  db_->Change(catalog::StartBuild{"db.other", {Spec("note", R"({"note": 1})")}, 0});
-  const catalog::Collection other = db_->Current()->Find("db.other")->definition();
-  store().Run([&](store::Step& step) { step.BeginIndex(other.id, other.indexes.back().id, {}); });
-  const store::Prefix index = db_->Current()->Find("db.other")->layout().live.targets.back().prefix;
-  // As if the build had ended at an entry that a crash then took from the store.
-  ASSERT_TRUE(store().finished_indexes().Save(other.id, {&index, 1}, Position(1'000'000), {}));
-  Reopen();
-  ASSERT_NE(store().finished_indexes().awaited(), kMaxPosition);
-
-  store().ledger()->SetLogElsewhere(UINT64_MAX);
-  disk_.free_bytes = 70 << 20;
-  Runner runner(store(), options_);
-  runner.Start();
-  const Deadline deadline = Clock::now() + std::chrono::minutes(1);
-  while (!runner.State(job).begun) {
-    ASSERT_LT(Clock::now(), deadline);
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  }
-  EXPECT_FALSE(store().ledger()->ApplyWaitsForTurn());
-}
-
-// The plan sees the end of a turn before the standing does.
-TEST_F(InPlaceTest, ATurnsStandingLetsNoOtherCollectionBegin) {
-  Load(1000);
-  Commit(StartMigration(kFormat2));
-  RunWithoutWritesUntil([&] { return Released(); });
-  replica::Status status{.self = "learner", .leader = "leader"};
-  status.members = {{.id = "learner", .voter = false},
-                    {.id = "leader", .reachable = true, .state = replica::State::kPrimary}};
-  apply::Pins pins;
-  StepAside aside(store(), [] { return false; }, pins);
-  aside.Update(status, /*can_read=*/true, kSetVersion7, /*wanted=*/true);
-  standing_ = aside.standing();
-  ASSERT_TRUE(standing_.has_turn);
-  ExpectEnd(kFormat2);
-
-  StartMigration(kFormat1);
-  standing_.may_ask = true;
-  const Plan plan = TightPlan();
-  ASSERT_TRUE(plan.unfinished.at(Definition().migration).wants_aside);
-  EXPECT_THAT(plan.work, IsEmpty());
 }
 
 TEST_F(InPlaceTest, WaitsForItsTurnAndPrefersToKeepServing) {
