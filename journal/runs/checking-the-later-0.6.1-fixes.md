@@ -18,7 +18,7 @@ All checks were model-run, on one machine of 32 cores that was shared and often 
 | Mirrors and clients, on `df2a2858` | 178 finishes under faults, 396 moves of firms, and streams over 2,810 transactions | KB1625 to KB1633 |
 | Operator's tools, on `df2a2858` | About 180 restores after faults, upgrades from both releases, and about 800 changes of members | KB1640 to KB1646 |
 | Queries and tight disks, on `df2a2858` | About 270,000 random queries, against MongoDB or across indexes and pages | KB1655 to KB1664 |
-| The fixes of those finds, and of older bugs | Four testers, of mirrors, jobs, history and space | KB1675 to KB1708, many of them caused by the fixes |
+| The fixes of those finds, and of older bugs | Four testers, of mirrors, jobs, history and space | KB1675 to KB1709, many of them caused by the fixes |
 
 The two extra views of an earlier mirror load were right: MongoDB's leader had forgotten its own.
 
@@ -26,7 +26,8 @@ The two extra views of an earlier mirror load were right: MongoDB's leader had f
 
 - In one record, a member kept far more tables than a fresh copy, and its jobs waited for space. Three other such cases were idle snapshots and open cursors.
 - Once, a read gave a document that existed only while its user's right was revoked. The user had the right when the read began and when it ended.
-- Two flipped bits in a backup's manifest each passed `restore`, probably in fields that it does not use.
+- `archive status` and `archive verify` list times that a restore refuses for doubt.
+- Two records on small disks had six errors 239 that nobody explained.
 - After a move that 0.6.0 finished, an application that shares the mirror's `root` login can write to MongoDB until a way back starts.
 - Revoking `root` from the mirror's login during a block changes nothing, and the lift gives it back.
 - A MongoDB `$out` of 30,000 documents, repeated without end, kept `finish` from passing or failing for 90 s.

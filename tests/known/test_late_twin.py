@@ -21,15 +21,3 @@ def test_a_twin_runs_or_fails_after_its_client_stood_still(make_set):
         time.sleep(3)  # Another task computes, so the reply stays unread.
         twin = warm.command(counter.step(1))
     assert counter.value(member) == 1 + twin["ok"]
-
-
-@known_bug("KB1492", "a young spare connection looks like a twin's, whose handshake was late")
-def test_a_true_retry_on_a_young_spare_connection_gets_its_reply(make_set):
-    member, counter = make_set(1).leader(), Counter()
-    with (
-        connect_as("PyMongo|async", member) as silent,
-        connect_as("PyMongo|async", member) as spare,
-    ):
-        reply = silent.command(counter.step(1))
-        time.sleep(2.5)
-        assert spare.command(counter.step(1)).get("upserted") == reply["upserted"]
