@@ -37,12 +37,14 @@ struct RoomCheck {
     if (Clock::now() < next) return;
     next = Clock::now() + std::chrono::seconds(1);
     const auto lacks_room = [this](const bson::Document& listed) {
-      const bson::Value note = listed["note"];
-      return bson::ExactInteger(listed["id"]) == static_cast<int64_t>(job) &&
-             note.is(bson::Type::kString) && note.AsString().starts_with("waiting for disk space");
+      if (bson::ExactInteger(listed["id"]) != static_cast<int64_t>(job)) return false;
+      const auto says = [&](std::string_view field, std::string_view start) {
+        return listed[field].is(bson::Type::kString) && listed[field].AsString().starts_with(start);
+      };
+      return says("note", "waiting for disk space") ||
+             (says("phase", "waiting") && MajorityIsBelowTheLine());
     };
-    const bool waits = std::ranges::any_of(member.jobs().List(/*all=*/false), lacks_room) ||
-                       MajorityIsBelowTheLine();
+    const bool waits = std::ranges::any_of(member.jobs().List(/*all=*/false), lacks_room);
     seconds = waits ? seconds + 1 : 0;
     if (seconds > kSecondsWithoutRoom) throw replica::NearlyFull("$out cannot build its indexes");
   }

@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from harness import wait_until
@@ -63,3 +63,25 @@ def test_a_merge_forgets_its_old_results_before_it_reads_again(make_set):
             wait_until(lambda: member.jobs()[0]["docsTotal"] == 0, "the old results to go")
         finally:
             member.kill()
+
+
+def test_an_out_whose_build_advances_outlasts_a_small_disk_for_the_log(make_set):
+    """KB1729"""
+    members = make_set(1, start=False)
+    [member] = members.members
+    member.dir.mkdir(mode=0o700, exist_ok=True)
+    with own_disk(member, 190, "log"), ThreadPoolExecutor(1) as pool:
+        shop = members.start().client.shop
+        shop.t.create_index("lines")
+        shop.c.insert_many({"lines": list(range(n, n + 40))} for n in range(30_000))
+        out = pool.submit(shop.c.aggregate, [{"$out": "t"}])
+        # A quick build may be missed, and the `$out` must then succeed all the same.
+        jobs = wait_until(lambda: member.jobs() or out.done(), "the build", interval=0.002)
+        for rate in (400, 0):
+            for job in jobs if isinstance(jobs, list) else []:
+                limit = {"controlJob": job["id"], "action": "limit", "docsPerSecond": rate}
+                member.client.admin.command(limit, check=False)
+            if rate:
+                wait([out], timeout=14)
+        out.result()
+        assert shop.t.count_documents({}) == 30_000
