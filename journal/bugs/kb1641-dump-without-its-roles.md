@@ -9,6 +9,6 @@
 **Fix.** If the restore names no collection of roles, every role is unlisted, and passes only for a user that is known to come from Underway.
 
 **Cost.** Underway's whole dumps have no roles either. So one in 64 users with `admin`, `archive` or `readWriteDocuments` in whole dumps of earlier releases is now refused too, as in their dumps of one database.
-Such a user's document is equal to one of MongoDB's, and a refusal is the lesser harm. The fix of KB1696 narrowed that to dumps with no other user.
+Such a user's document is equal to one of MongoDB's, and a refusal is the lesser harm.
 
 **Test.** `test_it_is_also_refused_if_the_dumps_roles_are_left_out`.

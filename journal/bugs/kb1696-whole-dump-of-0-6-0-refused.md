@@ -15,3 +15,5 @@ though a member of 0.6.0 does not mark what it dumps.
 or neither. Undoing that fix lost: it makes an administrator without a word, while this refusal says what to do, and costs one user that has to be made again.
 
 **Tests.** `test_one_user_of_an_earlier_release_speaks_for_the_others_in_its_dump` and `test_0_6_0_dumps_a_user_of_an_upgraded_leader_as_underways`. `tests/known/test_access.py` keeps what is open.
+
+**Half undone.** The cost above was a widened right ([KB1728](kb1728-one-user-vouched-for-another.md)), so each user is judged alone again, and the first test above now asks for the refusal. The ids of an upgraded leader stay.

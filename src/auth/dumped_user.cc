@@ -64,7 +64,7 @@ bool MayBeOfEarlierRelease(bson::View dumped) {
 bool MayBeOfMongoDb(bson::View dumped) {
   if (!dumped[kOwnRolesField].missing()) return !IsTruthy(dumped[kOwnRolesField]);
   const std::string id(bson::Optional(dumped, "userId", bson::ToBinary).value_or(""));
-  return id.size() != kIdBytes || id == AsVersion4(id);
+  return !MayBeOfEarlierRelease(dumped) || id.size() != kIdBytes || id == AsVersion4(id);
 }
 
 bool IsInMongoDb(const Role& role) {

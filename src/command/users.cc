@@ -267,16 +267,6 @@ void ForEachDumped(const store::CollectionView* collection, std::string_view dat
   }
 }
 
-// A dump has one source, so one user that cannot be MongoDB's speaks for the others.
-bool IsOfEarlierRelease(const store::CollectionView* users, std::string_view database) {
-  bool any_must = false, all_may = true;
-  ForEachDumped(users, database, [&](bson::View user) {
-    any_must |= !auth::MayBeOfMongoDb(user);
-    all_may &= auth::MayBeOfEarlierRelease(user);
-  });
-  return any_must && all_may;
-}
-
 struct DumpedUsers {
   std::map<std::string, User> by_id;
   std::optional<Error> error;
@@ -297,9 +287,7 @@ DumpedUsers ReadDumped(const store::CollectionView* users, const store::Collecti
     dumped.by_id[User::Id(user.database, user.name)] = user;
     CheckUserCount(dumped.by_id.size());
   };
-  // Underway has no custom roles, so none are missing from its dumps.
-  const RolesListed listed =
-      has_roles || IsOfEarlierRelease(users, database) ? RolesListed(database) : std::nullopt;
+  const RolesListed listed = has_roles ? RolesListed(database) : std::nullopt;
   ForEachDumped(users, database, [&](bson::View user) { add(user, listed); });
   for (const bson::Element& user : given)
     add(ToDocument(user), database);  // A mirror has judged them.

@@ -235,17 +235,13 @@ def test_it_is_also_refused_if_the_dumps_roles_are_left_out(db, whole):
     assert users_of(db) == []
 
 
-def test_one_user_of_an_earlier_release_speaks_for_the_others_in_its_dump(db):
-    """KB1696"""
+def test_one_user_of_an_earlier_release_does_not_speak_for_the_others_in_its_dump(db):
+    """KB1728"""
     alike = dumped(db.name, "a", "one", "admin") | {"userId": Binary.from_uuid(uuid.uuid4())}
     unlike = dumped(db.name, "b", "two") | {"userId": Binary(bytes(16), 4)}
-    for of_mongodb in {"credentials": OF_MONGODB}, {"underwayRoles": False}:
-        with refused(31, "custom role"):
-            restore(db.client, [alike, unlike, dumped(db.name, "c", "x") | of_mongodb], db="")
-    restore(db.client, [alike, unlike], db="")
-    assert [user["roles"] for user in users_of(db)] == [alike["roles"], unlike["roles"]]
-    for name in "ab":
-        db.command("dropUser", name)
+    with refused(31, "custom role"):
+        restore(db.client, [alike, unlike], db="", tempRolesCollection="")
+    assert users_of(db) == []
 
 
 def test_0_6_0_dumps_a_user_of_an_upgraded_leader_as_underways(make_set, db, release_0_6_0):
