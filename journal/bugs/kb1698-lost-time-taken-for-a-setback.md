@@ -14,3 +14,5 @@
 as fast again within the hour, it withdraws a true doubt. It sees the same in both cases.
 
 **Tests.** `ClockWitnessTest.ClocksThatMakeUpTheTimeRefuteTheDoubt` and `ClocksThatWerePutRightAndGoWrongAgainRefuteNothing`.
+
+**Undone.** That limit was a wrong restore ([KB1726](kb1726-a-true-doubt-was-deleted.md)), so only a late read withdraws a doubt now, and this bug is open again. `tests/known/test_doubted_outages.py` keeps it, in place of the first test above.

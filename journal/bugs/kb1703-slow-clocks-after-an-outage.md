@@ -16,3 +16,5 @@
 
 **Not fixed.** The random run that first showed the bug still did so once after the fix, beside a running archiver. All clocks were 3 s slow for 2 s, just after a change of leader and while the followers were paused. A restore to a time in
 that election had 22 or 23 later writes. The archiver had noted no doubt for it. The cause was not traced.
+
+**Later.** [KB1725](kb1725-slow-clocks-put-right-in-steps.md) and [KB1730](kb1730-an-outage-doubted-too-late.md) narrowed the limits.

@@ -12,6 +12,8 @@ namespace {
 constexpr int64_t kToleranceMs = 1000;
 // After this long, drift could pass for the end of a fall.
 constexpr int64_t kProvisionalMs = 3'600'000;
+// A member that tells too early a time, since its messages waited, is right again this soon.
+constexpr int64_t kStaleMs = 5000;
 
 }  // namespace
 
@@ -67,14 +69,24 @@ std::vector<Doubt> ClockWitness::Watch(const Batch& batch) {
     const int64_t fell_ms = std::min(fall_.ms, most_fallen_ms + kToleranceMs);
     const Range times{outage.from_ms - fell_ms + 1, std::min(outage.from_ms, outage.to_ms)};
     if (times.earliest_ms > times.latest_ms) continue;
-    doubts.push_back({times, Doubt::kPassedTwice});
+    std::vector<Doubt> sides{{times, Doubt::kPassedTwice}};
+    // If the clocks are slow now, the outage ended later than the log says.
+    if (batch.set_ms && batch.wall_ms - set_ms > std::max(kToleranceMs, fell_ms / 2)) {
+      const Range late{outage.from_ms + 1, std::min(outage.to_ms + fell_ms, batch.wall_ms)};
+      if (late.earliest_ms <= late.latest_ms) sides.push_back({late, Doubt::kPassedTwice});
+    }
+    doubts.insert(doubts.end(), sides.begin(), sides.end());
     if (fall_.was_correction) continue;
-    provisional_.push_back({doubts.back(), outage, fell_ms,
+    provisional_.push_back({std::move(sides), outage,
                             fall_.from_offset_ms - std::min(kToleranceMs, fell_ms / 2),
+                            batch.answered_ms + (batch.set_ms ? kStaleMs : kProvisionalMs),
                             batch.answered_ms + kProvisionalMs});
   }
-  Settle(doubts);
-  if (is_current && clock_ms_ >= fall_.to_ms - kToleranceMs) fall_ = {};
+  Settle(batch.answered_ms, doubts);
+  // A stamp that is still in the future is from before the fall.
+  const bool has_passed =
+      clock_ms_ >= fall_.to_ms - kToleranceMs && clock_ms_ <= set_ms + kToleranceMs;
+  if (is_current && has_passed) fall_ = {};
   return doubts;
 }
 
@@ -90,13 +102,16 @@ void ClockWitness::Measure(const Batch& batch, int64_t set_ms) {
                 [&](const Provisional& each) { return each.until_ms < batch.asked_ms; });
 }
 
-void ClockWitness::Settle(std::vector<Doubt>& doubts) {
+void ClockWitness::Settle(int64_t steady_ms, std::vector<Doubt>& doubts) {
   std::erase_if(provisional_, [&](const Provisional& each) {
-    if (offset_ms_ < each.refuting_offset_ms) return false;
-    refuted_.push_back(each.doubt);
-    // If it leapt there, it was slow from the outage on. Otherwise it was only read late.
-    if (leap_.to_ms > each.outage.to_ms && leap_.to_ms - leap_.from_ms >= each.fell_ms / 2) {
-      doubts.push_back({{each.outage.from_ms + 1, leap_.to_ms - 1}, Doubt::kPassedTwice});
+    if (offset_ms_ < each.undone_offset_ms) return false;
+    const bool leapt = leap_.to_ms > each.outage.to_ms;
+    if (!leapt && steady_ms <= each.refutable_until_ms) {
+      refuted_.insert(refuted_.end(), each.doubts.begin(), each.doubts.end());
+    } else if (const Range since{each.outage.from_ms + 1, clock_ms_ - 1};
+               since.earliest_ms <= since.latest_ms) {
+      // The clocks were slow since the outage, or are fast again. Nothing tells which.
+      doubts.push_back({since, Doubt::kPassedTwice});
     }
     return true;
   });

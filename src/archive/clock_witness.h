@@ -1,7 +1,7 @@
 // Compares the set's clock with the archiver's steady clock, to see what the log cannot show: that
 // clocks were put back during an outage, or that a step of the clock was a freeze. No I/O.
 //
-// The archiver's wall clock may be wrong, so it raises no doubt. It can only keep one.
+// The archiver's wall clock may be wrong, so it raises no doubt. It can only keep or widen one.
 #pragma once
 
 #include <utility>
@@ -14,7 +14,7 @@ class ClockWitness {
  public:
   // Give it every batch, also an empty one. Save what it returns before the batch's entries.
   std::vector<Doubt> Watch(const Batch& batch);
-  // The doubts whose fall has been undone. So the clock lost time in the outage, or only seemed to.
+  // The doubts whose fall was only a late read.
   std::vector<Doubt> TakeRefuted() { return std::exchange(refuted_, {}); }
 
  private:
@@ -33,16 +33,17 @@ class ClockWitness {
   };
 
   struct Provisional {
-    Doubt doubt;
+    std::vector<Doubt> doubts;
     Step outage;
-    int64_t fell_ms = 0;
-    int64_t refuting_offset_ms = 0;
-    int64_t until_ms = 0;  // By the steady clock.
+    int64_t undone_offset_ms = 0;
+    // By the steady clock.
+    int64_t refutable_until_ms = 0;
+    int64_t until_ms = 0;
   };
 
   void Measure(const Batch& batch, int64_t set_ms);
-  // Refutes the doubts whose fall has been undone, and adds those that take their place.
-  void Settle(std::vector<Doubt>& doubts);
+  // Once a fall is undone, it refutes its doubts or adds the times until then.
+  void Settle(int64_t steady_ms, std::vector<Doubt>& doubts);
   // Nothing for an entry without an exact time.
   std::optional<Step> StepTo(const raft::Entry& entry);
 

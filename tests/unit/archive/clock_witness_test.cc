@@ -54,12 +54,40 @@ TEST_F(ClockWitnessTest, TheStampsOfAMemberThatTellsNoTimeShowASetbackToo) {
   EXPECT_EQ(Read(20'000, 112'000, /*has_entry=*/true).size(), 1);
 }
 
-TEST_F(ClockWitnessTest, ClocksThatMakeUpTheTimeRefuteTheDoubt) {
+TEST_F(ClockWitnessTest, ClocksThatLeapAheadAgainRefuteNothing) {
   Read(20'000, 112'000, /*has_entry=*/true);
-  Read(21'000, 113'000, /*has_entry=*/true);
-  EXPECT_TRUE(witness_.TakeRefuted().empty());
   Read(22'000, 122'000, /*has_entry=*/true);
-  EXPECT_EQ(witness_.TakeRefuted().size(), 1);
+  EXPECT_TRUE(witness_.TakeRefuted().empty());
+}
+
+TEST_F(ClockWitnessTest, ClocksThatAreSlewedBackPutTheOutageInDoubt) {
+  std::vector<Doubt> doubts;
+  for (int64_t ms = 0; ms <= 7000; ms += 1000) {
+    doubts = Read(20'000 + ms, 112'000 + 2 * ms, /*has_entry=*/true);
+  }
+  EXPECT_TRUE(witness_.TakeRefuted().empty());
+  ASSERT_EQ(doubts.size(), 1);
+  EXPECT_EQ(doubts[0].times, (Range{100'001, 125'999}));
+}
+
+TEST_F(ClockWitnessTest, ClocksThatReturnBehindTheArchiversPutTheOutageInDoubtAtOnce) {
+  wall_offset_ms_ = 100'000;
+  const std::vector<Doubt> doubts = Read(20'000, 112'000, /*has_entry=*/true);
+  ASSERT_EQ(doubts.size(), 2);
+  EXPECT_EQ(doubts[1].times, (Range{100'001, 120'000}));
+}
+
+TEST_F(ClockWitnessTest, AnEntryFromBeforeTheFallDoesNotPassIt) {
+  Read(6000, 96'000, /*has_entry=*/true, 100'005);
+  EXPECT_EQ(Read(6100, 96'100, /*has_entry=*/true).size(), 1);
+}
+
+TEST_F(ClockWitnessTest, AStaleTimeThatIsSoonRightLeavesNoDoubt) {
+  wall_offset_ms_ = 100'000;
+  const size_t doubts = Read(20'000, 117'000, /*has_entry=*/true).size();
+  EXPECT_TRUE(Read(20'100, 118'500, /*has_entry=*/true).empty());
+  EXPECT_TRUE(Read(20'200, 120'200, /*has_entry=*/true).empty());
+  EXPECT_EQ(witness_.TakeRefuted().size(), doubts);
 }
 
 TEST_F(ClockWitnessTest, ClocksThatWerePutRightAndGoWrongAgainRefuteNothing) {
