@@ -43,9 +43,9 @@ bool LongWrites::AreRunning(Link& source, Members& members) {
             if (operation["builds"].missing()) note(member.address, operation);
           });
     } catch (const Error& error) {
-      // A delayed member may not know the user yet, or its roles.
+      // A delayed member may not know the user yet, or its password or roles.
       if (!client::MayRetry(error) && error.code() != Code::kAuthenticationFailed &&
-          error.code() != Code::kUnauthorized)
+          error.code() != Code::kUnauthorized && error.code() != Code::kMechanismUnavailable)
         throw;
     }
   }

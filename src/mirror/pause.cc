@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 
 constexpr auto kTargetCheckInterval = 2s;
 constexpr auto kRetryPause = 100ms;
+constexpr auto kShortWait = 250ms;  // The last look for long writes still holds after it.
+constexpr auto kTwoLooks = 750ms;   // One look cannot tell a long write from a short one.
 
 // On a thread of its own, since `run` may be waiting for the target.
 void LiftAtLimit(const std::stop_token& stop, const Set& source, const std::string& name,
@@ -47,7 +49,7 @@ Pause::Refusal Pause::Prepare(const Control& control) {
 
 // Whoever ends a pause changes the record first, and then lifts what blocks there are. So either
 // the record shows that here, or the reservation is lifted and the block fails, however late it is.
-Pause::Refusal Pause::Block(const Control& control, Members& members) {
+Pause::Refusal Pause::Block(const Control& control, Members& members, LongWrites& long_writes) {
   WriteBlock block = control.SourceBlock(kPausing);
   block.limit_ms = control.longest_pause_ms;
   if (number_ == 0) {
@@ -64,6 +66,15 @@ Pause::Refusal Pause::Block(const Control& control, Members& members) {
     if (Refusal why = AwaitRootsRequests(source_, members,
                                          control.consents.contains(kUncheckedMembers), halfway))
       return why;
+    // The source has taken writes all this while.
+    if (Clock::now() >
+        deadline_ - std::chrono::milliseconds(control.longest_pause_ms) + kShortWait) {
+      const Deadline end = std::max(halfway, Clock::now() + kTwoLooks);
+      for (; long_writes.AreRunning(source_, members); std::this_thread::sleep_for(kRetryPause)) {
+        if (Clock::now() >= end)
+          return "a build or a long write began in the source just then. Repeat this";
+      }
+    }
   }
   if (overdue()) return std::string(kPauseTooLong);
   const std::optional<uint64_t> time = SetBlock(source_, block, kReserved);

@@ -5,6 +5,7 @@
 #include <string>
 #include <thread>
 
+#include "mirror/long_writes.h"
 #include "mirror/members.h"
 #include "mirror/writers.h"
 
@@ -21,7 +22,7 @@ class Pause {
   void Follow(const Control& control);
   // The three steps, in their order. Only after Seal may the record say kAgreed.
   Refusal Prepare(const Control& control);
-  Refusal Block(const Control& control, Members& members);
+  Refusal Block(const Control& control, Members& members, LongWrites& long_writes);
   Refusal Seal(const Control& control);
   // Call it after Block, once the source is known to have no job.
   void NoteStopped();

@@ -27,6 +27,9 @@ bson::Document ListCommand(const client::Uri& uri) {
       {"op": "getmore"},
       {"command.aggregate": {"$exists": true}}, {"command.find": {"$exists": true}},
       {"command.count": {"$exists": true}}, {"command.distinct": {"$exists": true}},
+      {"command.explain": {"$exists": true}}, {"command.out.inline": {"$exists": true}},
+      {"command.validate": {"$exists": true}}, {"command.dbHash": {"$exists": true}},
+      {"command.dataSize": {"$exists": true}},
       {"command.hello": {"$exists": true}}, {"command.isMaster": {"$exists": true}},
       {"command.ismaster": {"$exists": true}},
       {"command.setUserWriteBlockMode": {"$exists": true}}]}]}})");
@@ -89,10 +92,15 @@ std::optional<std::string> AwaitRootsRequests(Link& mongodb, Members& members, b
             "a request under the mirror's login is still running on {}, with the opid {}, and "
             "MongoDB's block would not stop it. Let it end, or give applications other users",
             member.host, *progress.requests.begin());
+      } else if (member.is_leader || (progress.has_applied && !progress.requests.empty())) {
+        why = fmt::format(
+            "the member {} does not answer, and may still run a request under the mirror's login, "
+            "which MongoDB's block would not stop",
+            member.host);
       } else if (!why && now < excused_at) {
         why = fmt::format(
             "the member {} lags or does not answer, so a $merge there under the mirror's login "
-            "could pass MongoDB's block. Let it catch up. If no application uses that login there, "
+            "could pass MongoDB's block. Let it catch up. If no application runs a $merge there, "
             "give --accept {}",
             member.host, kUncheckedMembers);
       }

@@ -12,7 +12,8 @@
 namespace underway::mirror {
 
 // Call it after BlockLogin. It says what may still write as root at `deadline`. With `consents`,
-// that is never a member which lags or cannot be asked.
+// that is no follower which lags or cannot be asked, unless it has applied the exchange and was
+// then seen to run such a request.
 std::optional<std::string> AwaitRootsRequests(Link& mongodb, Members& members, bool consents,
                                               Deadline deadline);
 

@@ -131,7 +131,8 @@ class Runner {
   }
 
   void StopSource() {
-    if (const auto refusal = pause_.Block(control_, members_)) return GiveUp(*refusal);
+    if (const auto refusal = pause_.Block(control_, members_, long_writes_))
+      return GiveUp(*refusal);
     CopyWriteResults();
     if (HasJobs(source_, own_.SourceScope())) return GiveUp("a job began in the source just then");
     pause_.NoteStopped();

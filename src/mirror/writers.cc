@@ -74,10 +74,11 @@ void CheckMongoDbSource(Link& source, const Control& control, std::vector<Obstac
       !hosts.empty()) {
     add(kUncheckedMembers,
         fmt::format(
-            "these members are delayed or out of reach. A $merge on them under the mirror's login "
-            "could pass MongoDB's block after `mirror finish`, and be lost: {}",
+            "these members are delayed or out of reach. A $merge on them could be cut short. Under "
+            "the mirror's login, or a user that lately had root or restore, it could pass "
+            "MongoDB's block after `mirror finish`, and be lost: {}",
             fmt::join(hosts, ", ")),
-        "If no application uses that login on them,");
+        "If no application runs a $merge on them,");
   }
   if (control.consents.contains(kUnblockedUsers)) return;
   if (const std::vector<std::string> users = UnblockedUsers(source); !users.empty()) {

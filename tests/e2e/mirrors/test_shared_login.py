@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,6 +12,7 @@ from harness import BINARY, TIMEOUT, wait_until
 from locked_set import key_flags
 from mirror_tools import BODY_OFFSET, assert_equal
 from mongodb import WITH_FAIL_POINTS, MongoSet, fail_point
+from pymongo import MongoClient
 from relay import relay, reply_to
 from write_blocks import fails, lift_by_hand, writers
 
@@ -42,6 +44,15 @@ def with_login(uri):
 
 def user(members, name="ops"):
     return members.client.admin.system.users.find_one({"user": name})
+
+
+def delay(members, delayed):
+    admin = members.client.admin
+    config = admin.command("replSetGetConfig")["config"]
+    config["members"][delayed.index] |= {"priority": 0, "hidden": True, "secondaryDelaySecs": 3600}
+    config["version"] += 1
+    wait_until(lambda: admin.command("replSetReconfig", config))
+    wait_until(lambda: delayed.client.admin.command("hello").get("hidden"))
 
 
 def test_it_is_refused_from_the_finish_until_the_data_is_back(old, new, make_mirror):
@@ -171,11 +182,7 @@ def test_a_delayed_member_needs_consent_and_then_holds_nothing_up(old, new, make
     """KB1676, KB1678"""
     admin, delayed = old.client.admin, old.followers()[0]
     admin.command("createUser", "mover", pwd="x", roles=[], writeConcern={"w": 3})
-    config = admin.command("replSetGetConfig")["config"]
-    config["members"][delayed.index] |= {"priority": 0, "hidden": True, "secondaryDelaySecs": 3600}
-    config["version"] += 1
-    wait_until(lambda: admin.command("replSetReconfig", config))
-    wait_until(lambda: delayed.client.admin.command("hello").get("hidden"))
+    delay(old, delayed)
     admin.command("grantRolesToUser", "mover", roles=["root"])
     uris = (f"mongodb://mover:x@{old.leader().address}/?replicaSet={old.name}", new.uri)
     mirror = make_mirror(old, new, "--accept", "unblocked-users", uris=uris)
@@ -278,3 +285,86 @@ def test_abort_ends_a_transaction_that_run_left_under_another_login(old, new, ma
         assert killed.wait(TIMEOUT)
     make_mirror(new, old, uris=(new.uri, with_login(old.uri))).command("abort", "--forget")
     assert old.client.admin.command("serverStatus")["transactions"]["currentOpen"] == 0
+
+
+def test_finish_waits_for_a_statement_that_begins_during_that_wait(old, new, make_mirror):
+    """KB1715"""
+    old.client.shop.command("createUser", "app", pwd="x", roles=["readWrite"])
+    writes, looks = [], []
+
+    def answer(request, forward):
+        if b"effectiveUsers" in request and not writes:
+            writes.append(pool.submit(app.shop.c.update_many, {}, {"$set": {"paid": True}}))
+            reach()
+            time.sleep(0.5)  # It makes the wait a long one.
+        elif writes and b"command.createIndexes" in request:
+            looks.append(request)
+            if len(looks) == 2:
+                held.close()
+        elif next(decode_iter(request[BODY_OFFSET:])).get("global"):
+            blocked_after.append(len(looks))
+            held.close()
+        return forward(request)
+
+    blocked_after = []
+    with (
+        MongoClient(old.uri, username="app", password="x", authSource="shop") as app,
+        ThreadPoolExecutor() as pool,
+        relay(old.members[0], answer) as address,
+    ):
+        uris = (f"mongodb://ops:x@{address}/?directConnection=true", new.uri)
+        with (
+            contextlib.closing(make_mirror(old, new, uris=uris)) as mirror,
+            contextlib.ExitStack() as held,
+        ):
+            reach = held.enter_context(fail_point(old, "hangDuringBatchUpdate", nss="shop.c"))
+            mirror.start().following().finish()
+        assert blocked_after[0] >= 2
+        assert writes[0].result().modified_count == 1
+    assert_equal(mirror)
+
+
+def test_no_consent_excuses_a_leader_that_cannot_be_asked(old, new, make_mirror):
+    """KB1716"""
+
+    def answer(request, forward):
+        if b"effectiveUsers" in request:
+            return reply_to(request, {"ok": 0.0, "code": 6, "errmsg": "unreachable"})
+        return forward(request)
+
+    with relay(old.members[0], answer) as address:
+        uris = (f"mongodb://ops:x@{address}/?directConnection=true", new.uri)
+        with contextlib.closing(make_mirror(old, new, uris=uris)) as mirror:
+            mirror.start("--accept", "unchecked-members").following()
+            fails(mirror, "finish", "--max-pause-seconds", 6)
+    assert writers(old)
+
+
+def test_finish_does_not_wait_for_an_explain(old, new, make_mirror):
+    """KB1718"""
+    mirror = make_mirror(old, new, uris=(with_login(old.uri), new.uri)).start().following()
+    held = {"failCommands": ["explain"], "blockConnection": True, "blockTimeMS": 600_000}
+    with ThreadPoolExecutor() as pool, fail_point(old, "failCommand", **held) as reach:
+        pool.submit(old.client.shop.command, "explain", {"find": "c"}, comment="held")
+        reach()
+        try:
+            mirror.finish()
+        finally:
+            for each in old.client.admin.command("currentOp", {"command.comment": "held"})[
+                "inprog"
+            ]:
+                old.client.admin.command("killOp", op=each["opid"])
+
+
+@pytest.mark.parametrize("old", [3], indirect=True)
+def test_a_delayed_member_may_know_only_an_older_kind_of_password(old, new, make_mirror):
+    """KB1719"""
+    admin, delayed = old.client.admin, old.followers()[0]
+    older = {"pwd": "x", "roles": ["root"], "mechanisms": ["SCRAM-SHA-1"]}
+    admin.command("createUser", "mover", **older, writeConcern={"w": 3})
+    delay(old, delayed)
+    admin.command("updateUser", "mover", pwd="x", mechanisms=["SCRAM-SHA-1", "SCRAM-SHA-256"])
+    uris = (f"mongodb://mover:x@{old.leader().address}/?replicaSet={old.name}", new.uri)
+    mirror = make_mirror(old, new, "--accept", "unblocked-users,unchecked-members", uris=uris)
+    mirror.start().following().finish()
+    assert_equal(mirror)
