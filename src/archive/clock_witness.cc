@@ -31,7 +31,10 @@ std::optional<ClockWitness::Step> ClockWitness::StepTo(const raft::Entry& entry)
   }
   const bool stood = std::exchange(stamp_ms_, stamp->wall_ms) == stamp->wall_ms;
   const int64_t now_ms = effect::SetbackOf(payload).value_or(stood ? clock_ms_ : stamp_ms_);
-  return Step{std::exchange(clock_ms_, now_ms), now_ms, std::exchange(interrupted_, false)};
+  // The size of such a setback shows only when the stamps go on, so the outage is judged again.
+  const bool may_be_outage = std::exchange(interrupted_, false) || (stands_ && !stood);
+  stands_ = (stands_ || may_be_outage) && stood && !effect::SetbackOf(payload);
+  return Step{std::exchange(clock_ms_, now_ms), now_ms, may_be_outage};
 }
 
 std::vector<Doubt> ClockWitness::Watch(const Batch& batch) {
@@ -86,7 +89,7 @@ std::vector<Doubt> ClockWitness::Watch(const Batch& batch) {
   // A stamp that is still in the future is from before the fall.
   const bool has_passed =
       clock_ms_ >= fall_.to_ms - kToleranceMs && clock_ms_ <= set_ms + kToleranceMs;
-  if (is_current && has_passed) fall_ = {};
+  if (is_current && has_passed && !stands_) fall_ = {};
   return doubts;
 }
 

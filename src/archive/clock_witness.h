@@ -50,6 +50,8 @@ class ClockWitness {
   Position last_;
   Term term_ = 0;
   bool interrupted_ = true;  // Since the last exact time.
+  // The stamps have stood still since an outage, and tell no setback, as those of release 0.6.0.
+  bool stands_ = false;
   int64_t stamp_ms_ = 0;
   int64_t clock_ms_ = 0;
   // The set's clock has been at least this far ahead of the steady one.

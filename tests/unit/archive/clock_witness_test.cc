@@ -82,6 +82,14 @@ TEST_F(ClockWitnessTest, AnEntryFromBeforeTheFallDoesNotPassIt) {
   EXPECT_EQ(Read(6100, 96'100, /*has_entry=*/true).size(), 1);
 }
 
+TEST_F(ClockWitnessTest, StampsThatStandAfterAnOutageShowTheWholeSetbackOnceTheyGoOn) {
+  tells_time_ = false;
+  for (int64_t ms = 6000; ms <= 10'000; ms += 500) Read(ms, 100'000, /*has_entry=*/true);
+  const std::vector<Doubt> doubts = Read(10'100, 100'100, /*has_entry=*/true);
+  ASSERT_EQ(doubts.size(), 1);
+  EXPECT_EQ(doubts[0].times, (Range{90'001, 100'000}));
+}
+
 TEST_F(ClockWitnessTest, AStaleTimeThatIsSoonRightLeavesNoDoubt) {
   wall_offset_ms_ = 100'000;
   const size_t doubts = Read(20'000, 117'000, /*has_entry=*/true).size();
