@@ -49,3 +49,4 @@ The two extra views of an earlier mirror load were right: MongoDB's leader had f
 | `df2a2858` | `test_cheap_batches_and_listings_pass_long_reads` hung, under ASan | [KB1670](../bugs/kb1670-large-batch-behind-the-last-long-read.md), in the product |
 | `df2a2858` | `test_a_leader_without_a_quorum_does_not_deny_what_a_successor_could_have_made`, under TSan | At a load of 170 on 32 cores, the first leader was silent for over a second and was replaced during the test's set-up. Nothing was changed |
 | `df2a2858` | `test_no_step_of_the_clocks_gives_a_wrong_answer[1]` | [KB1671](../bugs/kb1671-archive-ended-before-a-setback-was-confirmed.md), in the product |
+| `9081c29c` | `WhatACompactionHasWrittenIsNotKeptFreeForItAgain`, under TSan | The new test used the store under its mock disk's lock. It now watches under none of the disk's locks |

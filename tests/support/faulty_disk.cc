@@ -134,6 +134,7 @@ class FaultyFileSystem : public rocksdb::FileSystemWrapper {
   }
 
   std::atomic<bool> full = false;
+  FaultyDisk::Observer observer;
 
  private:
   class File : public rocksdb::FSWritableFileOwnerWrapper {
@@ -198,6 +199,7 @@ class FaultyFileSystem : public rocksdb::FileSystemWrapper {
   // Asks the hook, acts on the real directory, and if that succeeds notes it in the tree.
   IOStatus Do(DiskOp op, const std::string& path, const std::function<IOStatus()>& act,
               const std::function<void()>& note) {
+    if (observer) observer(op, path);
     if (const std::lock_guard lock(hook_mutex_); hook_ && hook_(op, path)) {
       if (full) return IOStatus::NoSpace(path);
       return IOStatus::IOError("injected failure", path);
@@ -261,6 +263,7 @@ FaultyDisk::FaultyDisk(const fs::path& root)
 FaultyDisk::~FaultyDisk() = default;
 
 void FaultyDisk::SetHook(Hook hook) { files_->SetHook(std::move(hook)); }
+void FaultyDisk::SetObserver(Observer observer) { files_->observer = std::move(observer); }
 void FaultyDisk::SetFull(bool full) { files_->full = full; }
 DiskImage FaultyDisk::Image(Crash crash) const { return files_->Image(crash); }
 

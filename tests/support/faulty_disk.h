@@ -58,6 +58,9 @@ class FaultyDisk {
   // or take an image. Null removes it.
   using Hook = std::function<bool(DiskOp, const std::string& path)>;
   void SetHook(Hook hook);
+  // Called before the hook, under no lock, so it may use the store. Set it before the disk is used.
+  using Observer = std::function<void(DiskOp, const std::string& path)>;
+  void SetObserver(Observer observer);
   // Whether failures say that the disk is full. Else they are I/O errors.
   void SetFull(bool full);
 

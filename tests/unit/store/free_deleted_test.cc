@@ -113,20 +113,21 @@ TEST_F(FreeDeletedTest, ATightDiskFreesLargeSessionRecordsThatHadSettled) {
 TEST_F(FreeDeletedTest, WhatACompactionHasWrittenIsNotKeptFreeForItAgain) {
   db_.reset();
   test::FaultyDisk disk(path().parent_path());
-  db_.emplace(path(), disk.env());
   const auto need = [this] { return store().UpdateLedger().need(runtime::Claim::kCompactions); };
-  const uint64_t before = need();
   std::atomic<bool> fell = false;
   std::mutex mutex;
-  bool watching = true;
-  const auto watch = [&, wanted = before - full_bytes_ / 4] {
+  uint64_t wanted = 0;  // It watches while this is not 0.
+  const auto watch_for = [&](uint64_t bytes) {
     const std::lock_guard lock(mutex);
-    if (watching && need() < wanted && table_bytes() >= full_bytes_) fell = true;
+    wanted = bytes;
   };
-  disk.SetHook([&](test::DiskOp op, const std::string& file) {
-    if (op == test::DiskOp::kSync && file.ends_with(".sst")) watch();
-    return false;
+  disk.SetObserver([&](test::DiskOp op, const std::string& file) {
+    if (op != test::DiskOp::kSync || !file.ends_with(".sst")) return;
+    const std::lock_guard lock(mutex);
+    if (wanted != 0 && need() < wanted && table_bytes() >= full_bytes_) fell = true;
   });
+  db_.emplace(path(), disk.env());
+  watch_for(need() - full_bytes_ / 4);
   DeleteHalf();
   while (table_bytes() > full_bytes_ * 6 / 10) FreeAll();
   EXPECT_TRUE(fell);
@@ -135,10 +136,7 @@ TEST_F(FreeDeletedTest, WhatACompactionHasWrittenIsNotKeptFreeForItAgain) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   EXPECT_GE(need(), full_bytes_ / 3);  // The table that it made now counts.
-  {
-    const std::lock_guard lock(mutex);
-    watching = false;
-  }
+  watch_for(0);
   db_.reset();
 }
 
