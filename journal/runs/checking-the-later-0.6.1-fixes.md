@@ -19,6 +19,7 @@ All checks were model-run, on one machine of 32 cores that was shared and often 
 | Operator's tools, on `df2a2858` | About 180 restores after faults, upgrades from both releases, and about 800 changes of members | KB1640 to KB1646 |
 | Queries and tight disks, on `df2a2858` | About 270,000 random queries, against MongoDB or across indexes and pages | KB1655 to KB1664 |
 | The fixes of those finds, and of older bugs | Four testers, of mirrors, jobs, history and space | KB1675 to KB1709, many of them caused by the fixes |
+| The fixes of those | Two testers, of mirrors and history | KB1715 to KB1720 and KB1725 to KB1733. No tester has tried their fixes |
 
 The two extra views of an earlier mirror load were right: MongoDB's leader had forgotten its own.
 
@@ -26,6 +27,8 @@ The two extra views of an earlier mirror load were right: MongoDB's leader had f
 
 - In one record, a member kept far more tables than a fresh copy, and its jobs waited for space. Three other such cases were idle snapshots and open cursors.
 - Once, a read gave a document that existed only while its user's right was revoked. The user had the right when the read began and when it ended.
+- Once, a `run` that was killed during a rename, and then `abort --forget`, left a MongoDB collection under its temporary name.
+- By reading, the mirror's wait for its login compares optimes without their terms.
 - `archive status` and `archive verify` list times that a restore refuses for doubt.
 - Two records on small disks had six errors 239 that nobody explained.
 - After a move that 0.6.0 finished, an application that shares the mirror's `root` login can write to MongoDB until a way back starts.
