@@ -23,6 +23,11 @@ All checks were model-run, on one machine of 32 cores that was shared and often 
 
 The two extra views of an earlier mirror load were right: MongoDB's leader had forgotten its own.
 
+## The first scripts of the bugs
+
+On `6798f151`, the scripts of `space` were all right in three runs (18 each), and those of `answers` (21) and `history` (26) in one. Those of `members` showed only KB1347 (15 right), and those
+of `bounds` only KB1231 (31 right), in one run each. On `c2e3cff2`, the six of `damage` were right in three runs.
+
 ## Leads that nobody has traced
 
 - In one record, a member kept far more tables than a fresh copy, and its jobs waited for space. Three other such cases were idle snapshots and open cursors.
@@ -53,3 +58,4 @@ The two extra views of an earlier mirror load were right: MongoDB's leader had f
 | `df2a2858` | `test_a_leader_without_a_quorum_does_not_deny_what_a_successor_could_have_made`, under TSan | At a load of 170 on 32 cores, the first leader was silent for over a second and was replaced during the test's set-up. Nothing was changed |
 | `df2a2858` | `test_no_step_of_the_clocks_gives_a_wrong_answer[1]` | [KB1671](../bugs/kb1671-archive-ended-before-a-setback-was-confirmed.md), in the product |
 | `9081c29c` | `WhatACompactionHasWrittenIsNotKeptFreeForItAgain`, under TSan | The new test used the store under its mock disk's lock. It now watches under none of the disk's locks |
+| `6798f151` | `test_drops_renames_and_index_changes_are_followed[underway]`, under ASan | [KB1735](../bugs/kb1735-out-failed-for-a-new-plain-target.md), in the product |

@@ -73,3 +73,33 @@ wrong answer, failed request or election. Latencies are in ms.
 The median peak was 3.0% lower after the fixes and the build's medians were higher, but every median except the peak's write p99 lies within the
 range before. These runs neither show a cost nor rule one out: two of the three runs after the fixes lost more processor time to the host than any
 run before, and the third had the highest peak of the series.
+
+## Series D
+
+Before is `35523cbc`, and after is `6798f151`, with the same build, command and order, on a fresh machine of 32 cores. All six runs passed, with no
+wrong answer, failed request or election. Latencies are in ms.
+
+| Run | Peak, a second | µs each | Read p99 | Write p99 | Stolen cores | Build live, s | Read p99 (× normal) | Write p99 (× normal) | Write pause, ms | Stolen cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| D1 before | 430,125 | 40.8 | 6.21 | 21.2 | 0.368 | 1.26 | 3.29 (3.49) | 12.8 (1.85) | 9.51 | 0.065 |
+| D1 after | 410,777 | 42.2 | 5.18 | 20.5 | 1.32 | 1.88 | 7.10 (5.62) | 21.5 (4.80) | 14.3 | 0.814 |
+| D2 before | 336,364 | 49.8 | 7.29 | 23.3 | 3.17 | 2.03 | 4.74 (2.45) | 10.4 (1.45) | 5.84 | 1.51 |
+| D2 after | 438,295 | 40.2 | 5.76 | 21.0 | 0.090 | 1.64 | 3.87 (4.80) | 11.3 (2.63) | 9.06 | 0.014 |
+| D3 before | 478,696 | 37.6 | 4.61 | 18.2 | 0.171 | 1.41 | 3.01 (4.14) | 10.5 (2.78) | 5.20 | 0.022 |
+| D3 after | 446,841 | 39.2 | 5.05 | 20.7 | 0.306 | 1.54 | 2.27 (2.79) | 8.32 (1.83) | 3.23 | 0.021 |
+
+D1 after had the worst p99s and the longest write pause during a build. The generator's own delay had a p99 of 3.4 ms then, against at most 1.2 ms
+in the other runs. D2 before had the lowest peak and the slowest build, and it lost the most processor time to the host.
+
+| Median (range) | D before | D after |
+| --- | --- | --- |
+| Peak, a second | 430,125 (336,364-478,696) | 438,295 (410,777-446,841) |
+| Peak: read p99, ms | 6.21 (4.61-7.29) | 5.18 (5.05-5.76) |
+| Peak: write p99, ms | 21.2 (18.2-23.3) | 20.7 (20.5-21.0) |
+| Build live, s | 1.41 (1.26-2.03) | 1.64 (1.54-1.88) |
+| Build: read p99, ms | 3.29 (3.01-4.74) | 3.87 (2.27-7.10) |
+| Build: write p99, ms | 10.5 (10.4-12.8) | 11.3 (8.32-21.5) |
+
+The median peak was 1.9% higher after the fixes, and the build's three medians were higher too, as in series C. Each of these six medians lies within
+the range before. These runs neither show a cost nor rule one out: the host took between 0.09 and 3.17 cores during the peaks, and the best peak
+after the fixes was 6.7% below the best before them.

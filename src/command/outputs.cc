@@ -66,7 +66,9 @@ Documents NextBatch(query::Stream& results, Operation& op) {
 
 // All that its replacement inherits. Empty if there is no such collection.
 bson::Document Inheritance(const catalog::Collection* collection) {
-  if (collection == nullptr) return {};
+  // A write may create the target meanwhile, and that one has nothing to pass on either.
+  const catalog::Collection plain{};
+  if (collection == nullptr) collection = &plain;
   bson::Builder out;
   out.Push(collection->validation)
       .Push(collection->keeps_images)

@@ -238,3 +238,19 @@ def test_a_restored_set_drops_an_unfinished_output(make_set, tmp_path):
     underway("restore", tmp_path / "saved", "--dir", restored.members[0].dir)
     shop = restored.start().client.shop
     wait_until(lambda: not shop.list_collection_names(), "the leader's clean-up")
+
+
+def test_an_out_replaces_a_target_that_a_write_has_created_meanwhile(db):
+    """KB1735"""
+    db.c.insert_many({"_id": n} for n in range(300))
+    slow = {"$sum": {"$range": [0, {"$add": [100_000, "$_id"]}]}}
+
+    def has_begun():
+        return out.done() or any("underway_out" in name for name in db.list_collection_names())
+
+    with ThreadPoolExecutor(1) as pool:
+        out = pool.submit(db.c.aggregate, [{"$set": {"sum": slow}}, {"$out": "t"}])
+        wait_until(has_begun, "the $out", interval=0.01)
+        db.t.insert_one({"_id": "other"})
+        out.result()
+    assert db.t.count_documents({"sum": {"$gt": 0}}) == 300
