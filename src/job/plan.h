@@ -62,8 +62,6 @@ struct Plan {
   std::map<catalog::JobId, Unfinished> unfinished;
   bool discards_for_space = false;
   uint64_t in_place_bytes = 0;  // The room that migrations in place need.
-  // Those that cannot turn back, with what their runs and new copies hold.
-  std::map<catalog::CollectionId, uint64_t> turns;
 };
 
 using TurnsOf =
@@ -122,10 +120,6 @@ Plan MakePlan(const store::Snapshot& snapshot, const PlanInputs& inputs);
 // Asked until the release. The deferred writes may have taken the slack that was meant for them.
 bool StillFitsInPlace(const store::CollectionView& collection, const Work& work, CopySizes& sizes,
                       const DiskRoom& room);
-
-// The most that both copies and the runs take together in a migration in place, from its release
-// on.
-uint64_t PeakInPlace(const store::CollectionView& collection, uint64_t growth);
 
 // For each unfinished job: its collection's documents, times the share that its checkpoint leaves.
 std::map<catalog::JobId, uint64_t> DocumentsLeft(const store::Snapshot& snapshot);

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "base/error.h"
-#include "replica/options.h"
 #include "replica/status.h"
 
 namespace underway::replica {
@@ -23,10 +22,6 @@ bool IsWorthAStandstill(const MemberStatus& receiver);
 // What a majority of the voters can take. One that does not say is taken to have `assumed`. There
 // is no limit while no majority is in reach, since nothing commits then.
 Room RoomOfMajority(std::span<const MemberStatus> members, const Room& assumed);
-
-// The log that the leader would keep for `self`, if it is set up like `self`. It is 0 unless all
-// other voters serve and have room, since `self` acknowledges nothing while it waits.
-uint64_t LogKeptFor(const Status& status, const Options& options);
 
 // Refuses a write that has logged nothing, unlike the other errors of its code.
 Error NearlyFull(std::string_view consequence);

@@ -64,14 +64,6 @@ class DiskLedger {
   void SetSparesJobs(bool spares) { spares_jobs_ = spares; }
   bool spares_jobs() const { return spares_jobs_; }
 
-  // What a migration in place that cannot turn back may yet add to the disk, or 0.
-  void SetTurnBytes(uint64_t bytes) { turn_bytes_ = bytes; }
-  // How much log the other members would keep for this one, if the set can do without it.
-  void SetLogElsewhere(uint64_t bytes) { log_elsewhere_ = bytes; }
-  // Whether apply must leave what is free to that migration. Only if the others keep at least the
-  // entries that it could otherwise have applied, so that waiting never makes it need a copy.
-  bool ApplyWaitsForTurn() const;
-
   // The free bytes, with the reserve, below which `claim` has no room.
   uint64_t Line(Claim claim) const;
   // What it may write now.
@@ -131,8 +123,6 @@ class DiskLedger {
   const std::filesystem::path reserve_file_;
   std::array<Account, kClaims> accounts_;
   std::atomic<uint64_t> largest_table_ = 0;
-  std::atomic<uint64_t> turn_bytes_ = 0;
-  std::atomic<uint64_t> log_elsewhere_ = 0;
   std::atomic<Pressure> pressure_ = Pressure::kNone;
   std::atomic<bool> dead_data_beside_jobs_ = false;
   std::atomic<bool> spares_jobs_ = false;

@@ -57,10 +57,6 @@ class DurableSnapshot {
   // Its reader's record of its progress, which is durable on return. None if it is damaged.
   void SetNote(std::string_view note);
   std::optional<std::string> Note() const;
-  // Of a released copy: the most that it and its successor will take together.
-  void SetPeakBytes(uint64_t bytes);
-  // That, less the tables that are left. None if it is not known.
-  static std::optional<uint64_t> BytesBelowPeak(Store& store, catalog::CollectionId collection);
   // Durably leaves only the note, and no entries.
   void ReleaseTables();
   // Unlinks the tables that hold none of these documents.
