@@ -13,6 +13,7 @@
 #include "base/memory_account.h"
 #include "collation/ascii_keys.h"
 #include "collation/costly_keys.h"
+#include "collation/mark_runs.h"
 #include "collation/work.h"
 
 namespace underway::collation {
@@ -31,6 +32,9 @@ bool IsNested(Value value) { return value.is(Type::kDocument) || value.is(Type::
 bool IsAscii(std::string_view text) {
   return std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; });
 }
+
+// ICU must not be given it as it is. Without an Unlimited, Charge has refused it.
+bool IsPastLimit(std::string_view text) { return Unlimited::on() && HasTooManyMarks(text); }
 
 int Sign(std::strong_ordering order) { return int{order > 0} - int{order < 0}; }
 
@@ -97,7 +101,7 @@ int Collator::CompareStrings(std::string_view a, std::string_view b) const {
     CHECK(U_SUCCESS(status));
     return order;
   }
-  if (a.size() + b.size() > 4 * kKeyStartBytes) {
+  if (a.size() + b.size() > 4 * kKeyStartBytes && !IsPastLimit(a) && !IsPastLimit(b)) {
     const int order = Sign(KeyStart(icu_.get(), a) <=> KeyStart(icu_.get(), b));
     if (order != 0) return order;
   }
@@ -137,9 +141,10 @@ void Collator::AppendSortKey(std::string_view text, std::string& out) const {
   u_strFromUTF8WithSub(wide.data(), bytes + 1, &length, text.data(), bytes, kReplacement, nullptr,
                        &status);
   CHECK(U_SUCCESS(status));
-  if (Unlimited::on() && text.size() > kMaxMarkRun / 2 && Work(text) >= kRefusedWork) {
-    return void(out +=
-                CostlyKey(icu_.get(), spec_.bytes(), {wide.data(), static_cast<size_t>(length)}));
+  if (IsPastLimit(text)) {
+    const std::u16string_view units(wide.data(), length);
+    const std::optional<std::string> key = KeyOfMarkRuns(icu_.get(), units);
+    return void(out += key ? *key : CostlyKey(icu_.get(), spec_.bytes(), units));
   }
   const size_t start = out.size();
   const auto write = [&](int32_t room) {

@@ -26,18 +26,6 @@ constexpr std::chrono::milliseconds kCheckInterval{20};
 
 using Icu = std::unique_ptr<UCollator, decltype(&ucol_close)>;
 
-std::string SortKey(const UCollator* icu, std::u16string_view text) {
-  // Too little room would take a second pass.
-  std::string key(8 * text.size() + 16, '\0');
-  for (size_t room = 0; room < key.size();) {
-    room = key.size();
-    key.resize(ucol_getSortKey(icu, text.data(), static_cast<int32_t>(text.size()),
-                               reinterpret_cast<uint8_t*>(key.data()), static_cast<int32_t>(room)));
-  }
-  CHECK(!key.empty());
-  return key;
-}
-
 // The keys that are being made. A second try for one joins the first.
 class Makers {
  public:
@@ -81,6 +69,18 @@ class Makers {
 };
 
 }  // namespace
+
+std::string SortKey(const UCollator* icu, std::u16string_view text) {
+  // Too little room would take a second pass.
+  std::string key(8 * text.size() + 16, '\0');
+  for (size_t room = 0; room < key.size();) {
+    room = key.size();
+    key.resize(ucol_getSortKey(icu, text.data(), static_cast<int32_t>(text.size()),
+                               reinterpret_cast<uint8_t*>(key.data()), static_cast<int32_t>(room)));
+  }
+  CHECK(!key.empty());
+  return key;
+}
 
 std::string CostlyKey(const UCollator* icu, std::string_view spec, std::u16string_view text) {
   const Operation* const op = Operation::Current();

@@ -1,39 +1,53 @@
 #include "collation/work.h"
 
 #include <fmt/format.h>
-#include <unicode/uchar.h>
 #include <unicode/utf8.h>
 
 #include <algorithm>
 
 #include "base/operation.h"
+#include "collation/mark_runs.h"
 
 namespace underway::collation {
 namespace {
 
 constexpr size_t kFreeMarks = 8;  // No language stacks more.
 constexpr size_t kMaxMarkWork = (kMaxMarkRun - kFreeMarks) * (kMaxMarkRun - kFreeMarks + 1) / 2;
-constexpr UChar32 kFirstMark = 0x300;
+constexpr size_t kSplitWorkPerByte = 32;  // Of KeyOfMarkRuns.
 
-// Such a character may be reordered, or passed over in the search for a contraction.
-bool IsMark(UChar32 point) {
-  return point >= kFirstMark &&
-         u_getIntPropertyValue(point, UCHAR_LEAD_CANONICAL_COMBINING_CLASS) != 0;
+char32_t TakePoint(std::string_view text, size_t& at) {
+  const auto* const bytes = reinterpret_cast<const uint8_t*>(text.data());
+  UChar32 point = 0;
+  U8_NEXT_OR_FFFD(bytes, at, text.size(), point);  // NOLINT(bugprone-inc-dec-in-conditions)
+  return point;
+}
+
+size_t WorkOfMarks(std::string_view text) {
+  size_t work = 0;
+  for (size_t at = 0, run = 0; at < text.size();) {
+    run = IsMark(TakePoint(text, at)) ? run + 1 : 0;
+    if (run > kFreeMarks) work += run - kFreeMarks;
+  }
+  return work;
+}
+
+bool CanSplitRuns(std::string_view text) {
+  for (size_t at = 0; at < text.size();) {
+    if (!CanSplitRunsWith(TakePoint(text, at))) return false;
+  }
+  return true;
 }
 
 }  // namespace
 
+bool HasTooManyMarks(std::string_view text) {
+  return text.size() > kMaxMarkRun / 2 && WorkOfMarks(text) > kMaxMarkWork;
+}
+
 size_t Work(std::string_view text) {
-  const auto* const bytes = reinterpret_cast<const uint8_t*>(text.data());
-  size_t of_marks = 0;
-  size_t run = 0;
-  for (size_t at = 0; at < text.size();) {
-    UChar32 point = 0;
-    U8_NEXT(bytes, at, text.size(), point);  // NOLINT(bugprone-inc-dec-in-conditions)
-    run = IsMark(point) ? run + 1 : 0;
-    if (run > kFreeMarks) of_marks += run - kFreeMarks;
-  }
-  return of_marks > kMaxMarkWork ? kRefusedWork : text.size() + of_marks;
+  const size_t of_marks = WorkOfMarks(text);
+  if (of_marks <= kMaxMarkWork) return text.size() + of_marks;
+  return Unlimited::on() && CanSplitRuns(text) ? kSplitWorkPerByte * text.size() : kRefusedWork;
 }
 
 size_t Work(bson::Value value) {

@@ -20,7 +20,11 @@ inline constexpr size_t kMaxMarkRun = 4096;
 inline constexpr size_t kRefusedWork = size_t{1} << 40;
 inline constexpr size_t kWorkPerTick = 128;
 
-// In bytes of plain text that take as long.
+// Whether the text costs more than kMaxMarkRun allows.
+bool HasTooManyMarks(std::string_view text);
+
+// In bytes of plain text that take as long. Too many marks give kRefusedWork, except while an
+// Unlimited exists and mark_runs.h can make the key.
 size_t Work(std::string_view text);
 // Of the strings at any depth.
 size_t Work(bson::Value value);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "collation/work.h"
 #include "store/database.h"
 #include "store/deferred.h"
 #include "store/entry_tally.h"
@@ -246,19 +247,28 @@ bool Batch::Diff(const CollectionView& collection, const BoundTarget& bound, boo
   const auto costly = [&](const Version& version) {
     return version.document && bound.function->IsTooCostly(*version.document);
   };
-  if (costly(old_) || costly(new_)) {
+  const bool past_limit = costly(old_) || costly(new_);
+  if (past_limit) {
     if (!new_.document && may_leave_over_ && IsReady(collection, bound)) {
       left_over_.push_back({bound.target.prefix, std::string(old_.key.bytes())});
       return true;
     }
-    if (tally_ != nullptr) return false;
+    // A delete keeps a job's work if the keys are quick to make, though a leader would refuse them.
+    const collation::Unlimited true_cost;
+    if (tally_ != nullptr && (new_.document || costly(old_))) return false;
   }
   for (Version* version : {&old_, &new_}) {
     version->entries.Clear();
     if (!version->document || (bound.live && Skips(bound.target, version->key.bytes()))) continue;
     bound.function->Generate(*version->document, version->key, version->entries);
   }
-  if (LeavesOver(bound)) return true;
+  if (past_limit && tally_ != nullptr) {
+    // Its leftover would be removed by a scan, which finds the entries only of a ready index.
+    removed_bytes_ += old_.entries.bytes();
+    if (removed_bytes_ > kMaxEntryBytes) return false;
+  } else if (LeavesOver(bound)) {
+    return true;
+  }
   if (HasTooManyEntries(bound)) return false;
   const Target& target = bound.target;
   // A document that moves may slip behind a scan unseen, so even its unchanged entries are

@@ -1,0 +1,30 @@
+// ICU's own sort key for a text with long runs of combining marks, in n log n time.
+//
+// ICU is quadratic in two places. It puts a run in canonical order by insertion, and each mark that
+// can begin a contraction searches the rest of its run. So both are done here, and ICU gets a text
+// in which each contraction is contiguous and a character without weight ends every search.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+struct UCollator;
+
+namespace underway::collation {
+
+// The combining class with which the character's decomposition begins.
+uint8_t LeadClass(char32_t point);
+
+// Such a character may be reordered, or passed over in the search for a contraction.
+inline bool IsMark(char32_t point) { return point >= U'\u0300' && LeadClass(point) != 0; }
+
+// False for a mark that makes ICU read backwards in ways which are not reproduced here.
+bool CanSplitRunsWith(char32_t point);
+
+// As ucol_getSortKey, with the zero that ends it. Nothing unless CanSplitRunsWith holds for the
+// whole text, which must be valid UTF-16.
+std::optional<std::string> KeyOfMarkRuns(const UCollator* icu, std::u16string_view text);
+
+}  // namespace underway::collation
