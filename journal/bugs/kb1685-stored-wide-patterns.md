@@ -10,7 +10,11 @@ new document count as invalid. Views have no exemption.
 
 **Fix for validators.** The exemption spans their evaluation too. A pattern that a validator takes from the document is thus exempt as well, as it was in 0.6.0.
 
-**Views are still open, and no code was tried.** A view's stages are parsed together with the request's, so the same exemption would lift the limit for every request on a view.
-Looking a refused pattern up in the catalog would avoid that.
+**Fix for views.** A view's stages are parsed together with the request's, and an expression compiles on any thread, so the same exemption would lift the limit for every request on a view. Instead a read of
+a view exempts just the patterns that its stages spell out, until the process ends. A new view may not spell out such a pattern, even as a literal, so no client can add to them.
 
-**Test.** `test_a_stored_validators_expression_keeps_its_wide_ranges`, and `tests/known/test_old_wide_patterns.py` for the view.
+**Test.** `test_a_stored_validators_expression_keeps_its_wide_ranges` and `test_a_stored_view_keeps_its_wide_ranges`.
+
+**Cost.** Each read of a view walks its stages once more. Once it has been read, a request may use that very pattern too.
+
+**Left.** A pattern or options that a view computes, or takes from a document, meet the limit as those of any request do.

@@ -7,6 +7,7 @@
 #include "aggregate/shorthands.h"
 #include "bson/builder.h"
 #include "collation/spec.h"
+#include "expr/caseless_ranges.h"
 
 namespace underway::aggregate {
 namespace {
@@ -49,6 +50,7 @@ class Expansion {
            ns);
     }
     Count(1);
+    expr::ExemptPatternsOfView((*view)["pipeline"].AsView());
     open_.push_back(view);
     AddPipeline((*view)["viewOn"], (*view)["pipeline"]);
     open_.pop_back();

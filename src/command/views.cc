@@ -6,6 +6,7 @@
 #include "command/reads.h"
 #include "command/service.h"
 #include "command/writes.h"
+#include "expr/caseless_ranges.h"
 #include "store/snapshot.h"
 
 namespace underway::command {
@@ -30,6 +31,11 @@ void DefineView(Call& call, std::optional<bson::Document> old) {
   const bson::Element pipeline = option("pipeline");
   const bson::View stages = pipeline.value.missing() ? bson::View() : ToArray(pipeline);
   CheckDefinition(call, pipeline);
+  if (call.arguments().Has("pipeline")) {
+    expr::CheckPatternsOfView(stages);
+  } else {
+    expr::ExemptPatternsOfView(stages);
+  }
   if (aggregate::BeginsWithDocuments(stages)) Unsupported("$documents as a view's first stage");
   const collation::Collator* const collator =
       old ? aggregate::DefaultCollator(call.snapshot()->catalog(), request.Namespace())

@@ -5,10 +5,8 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
-#include <charconv>
 #include <cstdint>
 #include <cstdlib>
-#include <cstring>
 #include <functional>
 #include <mutex>
 #include <numeric>
@@ -16,6 +14,7 @@
 
 #include "base/error.h"
 #include "base/operation.h"
+#include "expr/caseless_ranges.h"
 #include "expr/utf8.h"
 
 namespace underway::expr {
@@ -154,52 +153,6 @@ int64_t WorkOfRanges(std::string_view pattern, uint32_t flags) {
     work += wide ? kWideRangeWork : numbered || lead >= 0xe0 ? kWideRangeWork / 32 : 0;
   }
   return work;
-}
-
-// Whether it has the option i, or may turn it on.
-bool MayBeCaseless(std::string_view pattern, uint32_t flags) {
-  for (size_t at = pattern.find("(?"); at != std::string_view::npos;
-       at = pattern.find("(?", at + 1)) {
-    const std::string_view rest = pattern.substr(at + 2);
-    if (rest.substr(0, rest.find_first_not_of("^imnsxJU")).find('i') != std::string_view::npos) {
-      return true;
-    }
-  }
-  return (flags & PCRE2_CASELESS) != 0;
-}
-
-// Takes one character, as itself or by its number. Other escapes count as their backslash.
-uint32_t TakeCodePoint(std::string_view& text) {
-  for (const auto& [opening, base] : {std::pair("\\x{", 16), {"\\o{", 8}, {"\\N{U+", 16}}) {
-    const size_t end = text.starts_with(opening) ? text.find('}') : std::string_view::npos;
-    if (end == std::string_view::npos) continue;
-    uint32_t point = 0;
-    std::from_chars(text.data() + std::strlen(opening), text.data() + end, point, base);
-    text.remove_prefix(end + 1);
-    return point;
-  }
-  const auto lead = static_cast<uint8_t>(text.front());
-  const size_t size = std::clamp<size_t>(std::countl_one(lead), 1, text.size());
-  uint32_t point = lead & (0xff >> size);
-  for (const char byte : text.substr(1, size - 1)) point = point << 6 | (byte & 0x3f);
-  text.remove_prefix(size);
-  return point;
-}
-
-// PCRE2 cannot be interrupted within one pattern, and these take it about half a second.
-void CheckCaselessRanges(std::string_view pattern, uint32_t flags, Code invalid) {
-  constexpr uint64_t kMaxCharacters = 50'000'000;
-  constexpr uint32_t kLastCodePoint = 0x10ffff;
-  if (!MayBeCaseless(pattern, flags)) return;
-  uint64_t characters = 0;
-  for (uint32_t first = 0, last = 0; !pattern.empty();) {
-    const uint32_t point = std::min(TakeCodePoint(pattern), kLastCodePoint);
-    if (last == '-' && point > first) characters += point - first;
-    first = std::exchange(last, point);
-  }
-  if (characters <= kMaxCharacters) return;
-  Fail(invalid, "Regular expression is invalid: its caseless ranges span over {} characters",
-       kMaxCharacters);
 }
 
 // The interpreter's two widths, behind the same names.
@@ -369,7 +322,7 @@ void Regex::Compile(std::string_view pattern, std::string_view options, Code inv
   const int64_t range_work = WorkOfRanges(pattern, ParseOptions(options));
   const bool stored = current_group != nullptr && current_group->origin_ == Group::Origin::kStored;
   if (range_work != 0 && !stored && Operation::Current() != nullptr) {
-    CheckCaselessRanges(pattern, ParseOptions(options), invalid);
+    CheckCaselessRanges(pattern, options, invalid);
   }
   ChargeOperation(range_work);
   int error = 0;

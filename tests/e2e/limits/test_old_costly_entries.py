@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pymongo
 import pytest
+from bson import Regex
 from harness import BINARY, wait_until
 from job_tools import Job
 from limits.test_costly_entries import MARKS, peak_mib, processor_seconds
@@ -17,6 +18,8 @@ from refusals import refused
 # which has four indexes that begin with {t: 1, a: 1}.
 OVERSIZED_INSERT = Path(__file__).with_name("oversized-insert-0.3.1.tar.xz")
 ENGLISH = {"locale": "en"}
+# With a Japanese voicing mark, only ICU can make the key of a run, and that is slow.
+either_key = pytest.mark.parametrize("end", ["", "\u3099"], ids=["quick", "slow"])
 
 
 def start_old(make_set, release, size=1):
@@ -69,16 +72,17 @@ def test_a_stored_run_of_marks_is_cheap_to_delete(make_set, release_0_6_0):
     assert shop.command("validate", "c")["valid"]
 
 
-def test_a_set_whose_log_has_a_run_of_marks_starts_and_can_delete_it(make_set, release_0_6_0):
+@either_key
+def test_a_set_whose_log_has_a_run_of_marks_starts_and_can_delete_it(make_set, release_0_6_0, end):
     members = start_old(make_set, release_0_6_0)
     [member] = members.members
     shop = members.client.shop
-    shop.c.insert_many([{"_id": 0, "name": "Ann"}, {"_id": 1, "name": MARKS}])
+    shop.c.insert_many([{"_id": 0, "name": "Ann"}, {"_id": 1, "name": MARKS + end}])
     with contextlib.suppress(PyMongoError), pymongo.timeout(1):
         shop.c.create_index("name", collation=ENGLISH)
     shop = upgrade(members, lambda member: member.kill()).client.shop
     shop.other.insert_one({})
-    assert shop.c.find_one_and_delete({"_id": 1})["name"] == MARKS
+    assert shop.c.find_one_and_delete({"_id": 1})["name"] == MARKS + end
     shop.c.create_index("name", collation=ENGLISH)
     assert shop.command("validate", "c")["valid"]
 
@@ -98,12 +102,13 @@ def test_a_logged_insert_of_marks_is_keyed_by_a_job(make_set, release_0_6_0):
         shop.c.insert_one({"name": "user 1"})
 
 
-def test_deleting_a_run_of_marks_during_a_migration_keeps_its_index(make_set, release_0_6_0):
+@either_key
+def test_deleting_a_run_of_marks_during_a_migration_keeps_its_index(make_set, release_0_6_0, end):
     members = start_old(make_set, release_0_6_0)
     [member] = members.members
     shop = members.client.shop
     shop.c.create_index("name", collation=ENGLISH, unique=True)
-    shop.c.insert_one({"_id": 0, "name": MARKS[:6000], "firm": 1})
+    shop.c.insert_one({"_id": 0, "name": MARKS[:6000] + end, "firm": 1})
     shop.c.insert_many({"_id": n, "name": f"user {n}", "firm": 1} for n in range(1, 2000))
     shop = upgrade(members, lambda member: member.stop()).client.shop
     reply = shop.command("migrate", "c", to=2, clusterBy="firm", docsPerSecond=20)
@@ -146,3 +151,81 @@ def test_a_stored_validators_expression_keeps_its_wide_ranges(make_set, release_
     with refused(121):
         collection.update_one({"_id": 1}, {"$set": {"s": "123"}})
     collection.insert_one({"s": "fine"})
+
+
+@pytest.mark.parametrize(
+    "collation, name",
+    [(ENGLISH, MARKS[:16_000]), ({"locale": "vi", "strength": 5}, "e" + "\u0f73\u0302" * 7000)],
+    ids=["en", "vi"],
+)
+def test_a_stored_run_of_marks_is_cheap_to_validate(make_set, release_0_6_0, collation, name):
+    """KB1226"""
+    members = start_old(make_set, release_0_6_0)
+    [member] = members.members
+    members.client.shop.c.create_index("name", collation=collation)
+    before = processor_seconds(member)
+    members.client.shop.c.insert_one({"name": name})
+    members.wait_until_caught_up()
+    insert = processor_seconds(member) - before
+    shop = upgrade(members, lambda member: member.stop()).client.shop
+    before = processor_seconds(member)
+    assert shop.command("validate", "c")["valid"]
+    # A sanitizer slows down our code, but not ICU.
+    assert "san/" in BINARY or processor_seconds(member) - before < insert / 20
+
+
+def starts_over(members, names):
+    """Whether a migration starts again when the documents with these names are deleted."""
+    [member] = members.members
+    shop = members.client.shop
+    shop.c.create_index("name", collation=ENGLISH)
+    shop.c.insert_many({"_id": n, "name": name, "firm": 1} for n, name in names.items())
+    shop.c.insert_many({"_id": n, "name": f"user {n}", "firm": 1} for n in range(1, 10_000))
+    shop = upgrade(members, lambda member: member.stop()).client.shop
+    reply = shop.command("migrate", "c", to=2, clusterBy="firm", docsPerSecond=20)
+    job = Job(members, reply["jobId"])
+    job.wait(member, lambda state: state.get("docsDone"), "the scan")
+    for n in names:
+        shop.c.delete_one({"_id": n})
+    job.limit(0)
+    job.await_end()
+    validation = shop.command("validate", "c")
+    assert validation["valid"] and validation["keysPerIndex"]["name_1"] == 9999
+    return "starts again" in member.log()
+
+
+def test_deleting_a_run_of_marks_keeps_the_work_of_a_migration(make_set, release_0_6_0):
+    """KB1663"""
+    run = MARKS[:4200]
+    names = {-1: [run, "Ann", "Bob"], 0: run, 10_000: run}
+    assert not starts_over(start_old(make_set, release_0_6_0), names)
+
+
+def test_a_stored_view_keeps_its_wide_ranges(make_set, release_0_6_0):
+    """KB1685"""
+    members = start_old(make_set, release_0_6_0)
+
+    def wide(letter):
+        return f"^{letter}?" + r"[a-z\x{a0}-\x{10ffff}]?" * 50 + "$"
+
+    filters = {
+        "text": {"s": {"$regex": wide("a"), "$options": "i"}},
+        "value": {"s": {"$in": [Regex(wide("b"), "i")]}},
+        "expression": {
+            "$expr": {"$regexMatch": {"input": "$s", "regex": wide("c"), "options": "i"}}
+        },
+        "schema": {"$jsonSchema": {"properties": {"s": {"pattern": "(?i)" + wide("d")}}}},
+    }
+    old = members.client.shop
+    old.c.insert_many([{"_id": 1, "s": "OK"}, {"_id": 2, "s": "123"}])
+    for name, condition in filters.items():
+        old.create_collection(name, viewOn="c", pipeline=[{"$match": condition}])
+    shop = upgrade(members, lambda member: member.stop()).client.shop
+    for name in filters:
+        assert list(shop[name].find()) == [{"_id": 1, "s": "OK"}]
+    with pytest.raises(OperationFailure, match="caseless ranges"):
+        shop.text.find_one({"s": Regex(wide("e"), "i")})
+    # Or reading a new view would lift the limit for any pattern.
+    with pytest.raises(OperationFailure, match="caseless ranges"):
+        stage = {"$set": {"x": {"$literal": Regex(wide("e"), "i")}}}
+        shop.create_collection("new", viewOn="c", pipeline=[stage])
