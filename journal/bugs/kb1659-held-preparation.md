@@ -8,4 +8,5 @@
 
 **Fix.** All three share `WhileAwaited`.
 
-**Test.** `test_a_held_preparation_that_has_timed_out_does_not_follow_its_withdrawal`.
+**Test.** `test_a_held_preparation_that_has_timed_out_does_not_follow_its_withdrawal`, and `test_a_held_build_of_an_out_that_has_timed_out_does_not_follow_its_drop`.
+Without the fix, the held build of that `$out` created its unfinished result again after the drop.

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -49,19 +50,19 @@ def test_an_update_of_many_ends_and_fails_no_change(db, change):
 
 
 @contextlib.contextmanager
-def holding_changes(db):
-    """A statement on `c` holds changes back. On leaving, it has been over for a second."""
-    slow = {"$expr": {"$lt": [slow_one(load(db.c), seconds=4), 0]}}
+def holding_changes(db, name="c"):
+    """A statement on `name` holds changes back. On leaving, it has been over for a second."""
+    slow = {"$expr": {"$lt": [slow_one(load(db[name]), seconds=4), 0]}}
     numbers = itertools.count()
 
     def is_held_back():
         try:
-            db.command("collMod", "c", validator={"v": {"$ne": next(numbers)}}, maxTimeMS=500)
+            db.command("collMod", name, validator={"v": {"$ne": next(numbers)}}, maxTimeMS=500)
         except ExecutionTimeout:
             return True
 
     with ThreadPoolExecutor() as pool:
-        statement = pool.submit(db.c.update_many, slow, {"$set": {"x": 1}})
+        statement = pool.submit(db[name].update_many, slow, {"$set": {"x": 1}})
         wait_until(is_held_back, "the hold", interval=0.25)
         yield
         statement.exception()
@@ -90,3 +91,27 @@ def test_a_held_preparation_that_has_timed_out_does_not_follow_its_withdrawal(db
         db.command("collMod", "c", index={"name": "k", "prepareUnique": False})
     db.c.insert_many([{"k": -1}, {"k": -1}])
     assert db.c.count_documents({"k": -1}) == 2
+
+
+@pytest.mark.timed
+def test_a_held_build_of_an_out_that_has_timed_out_does_not_follow_its_drop(db):
+    """KB1659. The build would create the unfinished result again, and nothing would drop that."""
+    db.target.create_index("k")
+    slow = {"$group": {"_id": 0, "n": {"$min": slow_one(load(db.source), seconds=2)}}}
+
+    def unfinished():
+        return [name for name in db.list_collection_names() if "underway_out" in name]
+
+    with ThreadPoolExecutor() as pool:
+        out = pool.submit(db.source.aggregate, [slow, {"$out": "target"}])
+        [earlier] = wait_until(unfinished, "the first $out", interval=0.01)
+        out.result()
+    # A hold is by name. A result is named for its id, which is the second after this probe's.
+    [probe] = db.list_collections(filter={"name": db.create_collection("probe").name})
+    number = int.from_bytes(probe["info"]["uuid"][8:]) + 2
+    name = re.sub("[0-9a-f]{16}", f"{number:016x}", earlier, count=1)
+    with holding_changes(db, name):
+        db[name].drop()
+        with refused(50):
+            db.source.aggregate([{"$limit": 1}, {"$out": "target"}], maxTimeMS=500)
+    assert not unfinished()
