@@ -103,6 +103,15 @@ std::string EnforceIndexes(Link* source, Link& target, const Contents& contents)
                      fmt::join(left, ", "));
 }
 
+// For a copy that stays without its mirror. Returns what to tell the operator.
+std::string LeaveCopy(Link& target, const Control& control) {
+  const std::vector<std::string> left =
+      RestoreNames(target, control.scope, LoadRecord<Contents>(target, control.id).pairs);
+  ResumeExpiry(target, control.id);
+  if (left.empty()) return "";
+  return fmt::format(" A rename or a drop was cut short, and {}.", fmt::join(left, ", and "));
+}
+
 // No `run` can resume it after this.
 Control BeginDiscard(Link& target, const Control& aborted) {
   Control control = Update(target, aborted.id, [&](Control& now) {
@@ -130,24 +139,25 @@ std::string Discard(Link* source, Link& target, const Control& aborted, bool del
   Control control = BeginDiscard(target, aborted);
   if (control.returns && !control.departure) control.departure = control.TargetBlock();
   if (!TakeTargetsBlock(target, control)) {
-    ResumeExpiry(target, id);
+    const std::string remark = LeaveCopy(target, control);
     Forget(target, id);
     return "The mirror is forgotten. Nothing was deleted, since the target no longer had its write "
-           "block.";
+           "block." +
+           remark;
   }
   Link owner(target.set());
   Authorize(owner, control);
   for (size_t session = 0; session < kSessions; ++session) TakeSession(owner, control, session);
   const auto contents = LoadRecord<Contents>(target, id);
+  std::string remark;
   if (deletes && !control.returns) {
     DeleteCopy(owner, control, contents);
   } else {
-    ResumeExpiry(owner, id);
+    remark = LeaveCopy(owner, control);
     // For `remove`, or the next way back.
     if (control.departure) SaveRecord(owner, control.departure->name, contents);
   }
-  const std::string remark =
-      deletes && !control.scope.where.empty() ? EnforceIndexes(source, owner, contents) : "";
+  if (deletes && !control.scope.where.empty()) remark += EnforceIndexes(source, owner, contents);
   if (control.departure) {
     HandBack(target, control, *control.departure);
   } else if (control.guarded()) {
@@ -157,7 +167,7 @@ std::string Discard(Link* source, Link& target, const Control& aborted, bool del
   if (deletes && !control.returns) return "The target's copy is deleted." + remark;
   return control.departure
              ? "The target keeps its old copy, and still refuses writes to it." + remark
-             : "The target keeps its copy, and takes writes to it.";
+             : "The target keeps its copy, and takes writes to it." + remark;
 }
 
 bool HasLostChanges(Link& source, Link& target, const Control& control) try {

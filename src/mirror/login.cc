@@ -53,11 +53,13 @@ bson::Builder& AddRoles(bson::Builder& out, std::string_view field, const Roles&
   return out.Close();
 }
 
-// With those that they inherit.
-std::vector<bson::Document> PrivilegesOf(Link& link, const Roles& roles) {
+bson::Document AskPrivileges(const Roles& roles) {
   bson::Builder ask;
-  AddRoles(ask, "rolesInfo", roles).Add("showPrivileges", true);
-  const bson::Document reply = link.Run("admin", ask.Finish());
+  return AddRoles(ask, "rolesInfo", roles).Add("showPrivileges", true).Finish();
+}
+
+// With those that the roles inherit.
+std::vector<bson::Document> PrivilegesIn(bson::View reply) {
   std::vector<bson::Document> privileges;
   for (const bson::Element& role : ToArray(Field(reply, "roles"))) {
     for (const bson::Element& each : ToArray(Field(ToDocument(role), "inheritedPrivileges")))
@@ -71,7 +73,7 @@ std::vector<bson::Document> PrivilegesOf(Link& link, const Roles& roles) {
 void DefineStandIn(Link& link) {
   bson::Builder builder;
   builder.OpenArray("privileges");
-  for (const bson::View privilege : PrivilegesOf(link, {Role(kRoot)})) {
+  for (const bson::View privilege : PrivilegesIn(link.Run("admin", AskPrivileges({Role(kRoot)})))) {
     builder.PushOpen().Add(Field(privilege, "resource")).OpenArray("actions");
     for (const bson::Element& action : ToArray(Field(privilege, "actions")))
       builder.Push(ToString(action) == kBypass ? "internal" : ToString(action));
@@ -90,7 +92,7 @@ void DefineStandIn(Link& link) {
 // None for a login that may not read them, which has neither role.
 std::vector<bson::Document> FindUsers(Link& link, bson::View filter) try {
   std::vector<bson::Document> users;
-  if (link.set().is_underway || link.topology()->uri().user.empty()) return users;
+  if (!LogsInToMongoDb(link)) return users;
   link.Retry([&] {
     users.clear();
     link.ForEach("admin", Command("find", "system.users").Add("filter", filter).Finish(),
@@ -143,22 +145,39 @@ bson::Builder WithRoles(bson::View user, const Roles& roles) {
   return out;
 }
 
+// Only a role of `admin` can have a right on the whole set, or inherit one.
+Roles RolesThatMayPass(const Link& link, bson::View user) {
+  Roles roles = RolesOf(user);
+  std::erase_if(roles, [](bson::View role) { return ToString(Field(role, "db")) != "admin"; });
+  if (ToString(Field(user, "_id")) == LoginOf(link)) std::erase_if(roles, Is(kRoot));
+  return roles;
+}
+
+// By the privileges in a reply, since a custom role can grant or inherit that one.
+bool GrantsBypass(bson::View reply) {
+  return std::ranges::any_of(PrivilegesIn(reply), [](bson::View privilege) {
+    return std::ranges::any_of(ToArray(Field(privilege, "actions")), [](const bson::Element& each) {
+      return ToString(each) == kBypass || ToString(each) == "anyAction";
+    });
+  });
+}
+
 }  // namespace
 
 std::string LoginOf(const Link& link) {
   return auth::User::Id(link.topology()->uri().auth_database, link.topology()->uri().user);
 }
 
-bool LoginHasRoot(Link& link) {
-  return std::ranges::any_of(FindUsers(link, Command("_id", LoginOf(link)).Finish()), HasRoot);
+bool LogsInToMongoDb(const Link& link) {
+  return !link.set().is_underway && !link.topology()->uri().user.empty();
 }
 
-bool BlockLogin(Link& link) {
+void BlockLogin(Link& link) {
   while (true) {
     const auto users = FindUsers(link, Command("_id", LoginOf(link)).Finish());
-    if (users.empty() || !HasRoot(users.front())) return false;
+    if (users.empty() || !HasRoot(users.front())) return;
     const Blocked blocked = Exchange(link, users.front());
-    if (SetRoles(link, users.front(), blocked.roles, blocked.mark)) return true;
+    if (SetRoles(link, users.front(), blocked.roles, blocked.mark)) return;
   }
 }
 
@@ -186,15 +205,24 @@ bson::Document AsUnblocked(bson::View user) {
   return WithRoles(user, UnblockedRoles(user)).Finish();
 }
 
-// By its privileges, since a custom role can grant or inherit that one.
 bool PassesBlock(Link& mongodb, bson::View user) {
-  Roles roles = RolesOf(user);
-  if (ToString(Field(user, "_id")) == LoginOf(mongodb)) std::erase_if(roles, Is(kRoot));
-  return std::ranges::any_of(PrivilegesOf(mongodb, roles), [](bson::View privilege) {
-    return std::ranges::any_of(ToArray(Field(privilege, "actions")), [](const bson::Element& each) {
-      return ToString(each) == kBypass || ToString(each) == "anyAction";
-    });
+  const Roles roles = RolesThatMayPass(mongodb, user);
+  return !roles.empty() && GrantsBypass(mongodb.Run("admin", AskPrivileges(roles)));
+}
+
+std::vector<std::string> UnblockedUsersOn(Link& mongodb, const Member& follower) {
+  std::vector<std::string> ids;
+  TryFollower(mongodb, follower, [&](client::Client& client) {
+    const auto judge = [&](bson::View stored) {
+      const bson::Document user = AsUnblocked(stored);
+      const Roles roles = RolesThatMayPass(mongodb, user);
+      if (!roles.empty() &&
+          GrantsBypass(client.RunOn(follower.address, "admin", AskPrivileges(roles))))
+        ids.emplace_back(ToString(Field(user, "_id")));
+    };
+    client.ForEachOn(follower.address, "admin", Command("find", "system.users").Finish(), judge);
   });
+  return ids;
 }
 
 }  // namespace underway::mirror

@@ -9,7 +9,7 @@
 
 #include <functional>
 
-#include "mirror/link.h"
+#include "mirror/members.h"
 
 namespace underway::mirror {
 
@@ -18,11 +18,11 @@ inline constexpr std::string_view kRootsStandIn = "underway_blocked_root";
 // The `_id` of the link's user.
 std::string LoginOf(const Link& link);
 
-// Or its stand-in. False on Underway.
-bool LoginHasRoot(Link& link);
-// Call it once the block is reserved. It does nothing and returns false unless LoginHasRoot.
+// Whether the link logs in to MongoDB. A set that asks for no login lets no application pass.
+bool LogsInToMongoDb(const Link& link);
+// Call it once the block is reserved. It does nothing unless the login has root or its stand-in.
 // See also roots_requests.h.
-bool BlockLogin(Link& link);
+void BlockLogin(Link& link);
 // For a way back, which is about to $set `user` in a blocked set. Returns it with the stand-in in
 // place of root, unless the stored user has root already.
 bson::Document AsBlocked(Link& link, bson::View user);
@@ -33,5 +33,8 @@ void UnblockLogins(Link& link, const std::function<bool()>& may);
 bson::Document AsUnblocked(bson::View user);
 // Whether that user's writes pass the block. The link's own is judged as after BlockLogin.
 bool PassesBlock(Link& mongodb, bson::View user);
+// The `_id`s of those that pass it by a follower's own, older, users and roles. None if that
+// follower cannot be asked.
+std::vector<std::string> UnblockedUsersOn(Link& mongodb, const Member& follower);
 
 }  // namespace underway::mirror

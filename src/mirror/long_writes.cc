@@ -35,19 +35,11 @@ bool LongWrites::AreRunning(Link& source, Members& members) {
   };
   // A follower runs a pipeline itself, and sends only short writes to the leader.
   for (const Member& member : members.Dial(source)) {
-    if (member.is_leader || !member.topology) continue;
-    client::Client apart(member.topology);
-    try {
-      (member.is_apart ? apart : source)
-          .ForEachOn(member.address, "admin", kList, [&](bson::View operation) {
-            if (operation["builds"].missing()) note(member.address, operation);
-          });
-    } catch (const Error& error) {
-      // A delayed member may not know the user yet, or its password or roles.
-      if (!client::MayRetry(error) && error.code() != Code::kAuthenticationFailed &&
-          error.code() != Code::kUnauthorized && error.code() != Code::kMechanismUnavailable)
-        throw;
-    }
+    TryFollower(source, member, [&](client::Client& client) {
+      client.ForEachOn(member.address, "admin", kList, [&](bson::View operation) {
+        if (operation["builds"].missing()) note(member.address, operation);
+      });
+    });
   }
   source.ForEach("admin", kList, [&](bson::View operation) { note("", operation); });
   seen_ = is_long ? std::move(running) : Operations();

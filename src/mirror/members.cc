@@ -44,6 +44,18 @@ std::vector<Member> ListMembers(Link& mongodb) {
 
 }  // namespace
 
+void TryFollower(Link& mongodb, const Member& member,
+                 const std::function<void(client::Client&)>& ask) try {
+  if (member.is_leader || !member.topology) return;
+  client::Client apart(member.topology);
+  ask(member.is_apart ? apart : mongodb);
+} catch (const Error& error) {
+  // A delayed member may not know the user yet, or its password or roles.
+  if (!client::MayRetry(error) && error.code() != Code::kAuthenticationFailed &&
+      error.code() != Code::kUnauthorized && error.code() != Code::kMechanismUnavailable)
+    throw;
+}
+
 std::vector<Member> Members::Dial(Link& mongodb) {
   constexpr auto kRedialPause = std::chrono::minutes(1);  // A failure may take seconds.
   const bool may_dial = Clock::now() >= dial_at_;

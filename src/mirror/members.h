@@ -1,6 +1,7 @@
 // Reaches each member of a MongoDB set that holds data, and the hidden ones too.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -18,6 +19,11 @@ struct Member {
   std::shared_ptr<const client::Topology> topology;
   std::string address;
 };
+
+// Calls `ask` with a client for a follower's address, and bears a follower that is out of reach or
+// refuses the login.
+void TryFollower(Link& mongodb, const Member& member,
+                 const std::function<void(client::Client&)>& ask);
 
 class Members {
  public:

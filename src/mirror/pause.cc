@@ -61,7 +61,8 @@ Pause::Refusal Pause::Block(const Control& control, Members& members, LongWrites
   }
   const Control now = Reload(target_, control.id);
   if (now.stage != Stage::kStopping || now.pauses != number_) return "it was called off";
-  if (BlockLogin(source_)) {
+  if (LogsInToMongoDb(source_)) {
+    BlockLogin(source_);
     const Deadline halfway = deadline_ - std::chrono::milliseconds(control.longest_pause_ms / 2);
     if (Refusal why = AwaitRootsRequests(source_, members,
                                          control.consents.contains(kUncheckedMembers), halfway))

@@ -1,4 +1,4 @@
-// Waits until BlockLogin holds for every request in a MongoDB set.
+// Waits until BlockLogin, and every earlier loss of root, holds for each request in a MongoDB set.
 //
 // A member decides whether a request passes the block as that request begins, by its own copy of
 // the user. A follower's $merge takes that pass to the leader.

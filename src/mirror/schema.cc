@@ -463,6 +463,27 @@ void DropCopy(Link& target, const std::string& ns, const Listed& copy) {
   }
 }
 
+// No other name is taken, since it might be another collection's in the source.
+std::vector<std::string> RestoreNames(Link& target, const Scope& scope,
+                                      const std::vector<Pair>& pairs) {
+  std::vector<std::string> left;
+  const Listing copies = List(target, scope);
+  for (const Pair& pair : pairs) {
+    const std::string spare = SpareName(pair.ns, pair.target_uuid);
+    if (!copies.contains(spare)) continue;
+    try {
+      RenameCopy(target, spare, pair.ns, pair.target_uuid);
+    } catch (const Halt&) {
+      throw;
+    } catch (const Error& error) {
+      if (client::MayRetry(error)) throw;
+      if (List(target, scope).contains(spare))
+        left.push_back(fmt::format("what was {} is in {}", pair.ns, spare));
+    }
+  }
+  return left;
+}
+
 void CheckKind(const std::string& ns, const Listed& original) {
   if (const auto option = SpecialKind(original))
     throw Halt("{} has the option {}, which a mirror cannot carry", ns, *option);

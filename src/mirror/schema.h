@@ -44,6 +44,10 @@ void PutBack(Link& target, const Adopted& adopted);
 // Of a collection or a view of the mirror's. What an application has written to it, after a lift by
 // hand, is never lost.
 void DropCopy(Link& target, const std::string& ns, const Listed& copy);
+// Gives its last saved name back to each copy that an unfinished rename or drop has left under a
+// spare one. Describes those for which that fails.
+std::vector<std::string> RestoreNames(Link& target, const Scope& scope,
+                                      const std::vector<Pair>& pairs);
 // Throws Halt for a kind of collection whose documents cannot be read or written by `_id`.
 void CheckKind(const std::string& ns, const Listed& original);
 

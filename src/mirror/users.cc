@@ -240,6 +240,14 @@ std::vector<std::string> UnblockedUsers(Link& source) {
   for (const auto& [id, user] : ListUsers(source)) {
     if (PassesBlock(source, user)) ids.push_back(id);
   }
+  if (!LogsInToMongoDb(source)) return ids;
+  const std::set<std::string> everywhere(ids.begin(), ids.end());
+  for (const Member& member : Members().Dial(source)) {
+    for (const std::string& id : UnblockedUsersOn(source, member)) {
+      if (!everywhere.contains(id))
+        ids.push_back(fmt::format("{} (until {} catches up)", id, member.host));
+    }
+  }
   return ids;
 }
 

@@ -69,7 +69,7 @@ void CheckMongoDbSource(Link& source, const Control& control, std::vector<Obstac
           "Move all databases at once. If the rest needs no writes,");
     }
   }
-  const bool asks = !control.consents.contains(kUncheckedMembers) && LoginHasRoot(source);
+  const bool asks = !control.consents.contains(kUncheckedMembers) && LogsInToMongoDb(source);
   if (const auto hosts = asks ? UncheckableMembers(source) : std::vector<std::string>();
       !hosts.empty()) {
     add(kUncheckedMembers,

@@ -250,3 +250,52 @@ def test_run_knows_its_own_next_epoch_after_losing_that_reply_too(make_set, make
             source.client.shop.c.insert_one({})
             mirror.wait_until(target.client.shop.c.find_one).finish()
     assert_equal(mirror)
+
+
+def kill_after_a_rename(make_mirror, source, target, change):
+    """Kills a `run` once it has set a collection aside in the target for the source's `change`."""
+    killed = threading.Event()
+
+    def answer(request, forward):
+        reply = forward(request)
+        if "renameCollection" in next(decode_iter(request[BODY_OFFSET:])):
+            mirror.kill()
+            return killed.set()
+        return reply
+
+    with relay(target.members[0], answer) as address:
+        uris = (source.uri, f"mongodb://{address}/?directConnection=true")
+        with contextlib.closing(make_mirror(source, target, uris=uris)) as mirror:
+            mirror.start().following()
+            change(source.client.shop)
+            assert killed.wait(TIMEOUT)
+    return make_mirror(source, target)
+
+
+@pytest.mark.parametrize("kind", [{}, {"kind": MongoSet}], ids=["Underway", "MongoDB"])
+def test_a_forgotten_mirror_leaves_no_spare_name(make_set, make_mirror, kind):
+    """KB1771"""
+    source, target = make_set(1, name="old"), make_set(1, name="new", **kind)
+    source.client.shop.c.insert_one({})
+    killed = kill_after_a_rename(make_mirror, source, target, lambda db: db.c.rename("d"))
+    killed.command("abort", "--forget")
+    assert target.client.shop.list_collection_names() == ["c"]
+    assert target.client.shop.c.find_one()
+
+
+@pytest.mark.parametrize("is_taken", [False, True])
+def test_nor_does_a_way_back_that_was_killed_in_a_drop(make_set, make_mirror, is_taken):
+    """KB1771"""
+    old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    shop = old.client.shop
+    shop.c.insert_one({"_id": "old"})
+    move(make_mirror, old, new)
+    killed = kill_after_a_rename(make_mirror, new, old, lambda db: db.c.drop())
+    [spare] = shop.list_collection_names()
+    lift_by_hand(old)
+    if is_taken:
+        shop.c.insert_one({"_id": "live"})
+    said = killed.command("abort", "--forget").stdout
+    assert list(shop.c.find()) == [{"_id": "live" if is_taken else "old"}]
+    assert (f"what was shop.c is in shop.{spare}" in said) == is_taken
+    assert bool(shop[spare].find_one()) == is_taken
