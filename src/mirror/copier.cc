@@ -119,6 +119,7 @@ void Copier::SetPairs(const std::vector<Pair>& pairs) {
   for (const auto& [uuid, gone] : collections_) {
     if (!gone.is_recent) continue;
     ++replacements_;
+    last_replaced_ = gone.pair.ns;
     int& outrun = outrun_[gone.pair.ns];
     outrun = IsReady(gone) ? 0 : outrun + 1;
   }

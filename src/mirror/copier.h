@@ -91,6 +91,9 @@ class Copier {
   bool has_fleeting() const;
   // One that is too large for that, if only such collections keep the comparison from ending.
   const Collection* FindOutrunning() const;
+  // Of the collections that appeared during the comparison: how many have gone, and the last one.
+  int replacements() const { return replacements_; }
+  const std::string& last_replaced() const { return last_replaced_; }
   // Like copying and settled, but they overlook fleeting collections.
   bool copying_lasting() const;
   bool lasting_settled() const;
@@ -145,6 +148,7 @@ class Copier {
   uint64_t passed_ = 0;             // See Changes.
   bool comparing_ = false;
   int replacements_ = 0;  // Of collections that had appeared during the comparison.
+  std::string last_replaced_;
   // How many of those with each name, in a row, went before they were ready.
   std::map<std::string, int> outrun_;
   int64_t most_fleeting_documents_ = 0;

@@ -28,6 +28,7 @@ constexpr auto kFailurePause = 100ms;
 constexpr int kMostFailures = 30;
 // With more, the source's writes are stopped only once the lag falls no further.
 constexpr int64_t kShortLagMs = 200;
+constexpr int kMostReplacementsBehind = 20;
 
 class Runner {
  public:
@@ -85,6 +86,12 @@ class Runner {
   bool has_blocked() const { return static_cast<bool>(pause_); }
 
  private:
+  struct Behind {
+    Clock::time_point since;
+    int replacements = 0;
+    int64_t lag_ms = 0;
+  };
+
   Link Owned(Link target) const {
     Authorize(target, own_);
     TakeSession(target, own_, Copier::kWorkers);
@@ -124,6 +131,7 @@ class Runner {
       comparison_ = comparison;
       enforcing_ = false;
       late_until_ = kNoDeadline;
+      behind_.reset();
       indexer_.Invalidate(enforcing_);
     }
     pause_.Follow(control_);
@@ -213,6 +221,14 @@ class Runner {
           "program that replaces it, or raise --max-pause-seconds",
           outrunning->pair.ns));
     }
+    if (close) {
+      behind_.reset();
+    } else if (control_.stage == Stage::kComparing && IsKeptBehind(lag_ms)) {
+      return GiveUp(fmt::format(
+          "{} is replaced so often that the mirror does not catch up. Stop the program that "
+          "replaces it, or raise --max-pause-seconds",
+          copier_.last_replaced()));
+    }
     const bool settled =
         enforcing_ && copier_.settled() && indexer_.settled() && definer_.settled();
     const bool equal = settled && !has_late_change() && definer_.RulesOutLateChanges();
@@ -234,6 +250,16 @@ class Runner {
       CopyWriteResults();
       MoveTo(Stage::kReady, [](Control&) {});
     }
+  }
+
+  // Whether the lag has not fallen during many replacements, and for as long as a pause may last,
+  // although all else is compared. It is unknown while a resumed `run` takes its backlog.
+  bool IsKeptBehind(int64_t lag_ms) {
+    if (lag_ms == INT64_MAX || !copier_.lasting_settled()) return false;
+    if (!behind_ || lag_ms < behind_->lag_ms)
+      behind_ = Behind{Clock::now(), copier_.replacements(), lag_ms};
+    return copier_.replacements() - behind_->replacements >= kMostReplacementsBehind &&
+           Clock::now() - behind_->since > std::chrono::milliseconds(control_.longest_pause_ms);
   }
 
   void AwaitLateChange() {
@@ -321,6 +347,7 @@ class Runner {
   int64_t as_of_ms_;  // For display, like the next.
   int64_t taken_as_of_ms_ = as_of_ms_;
   int64_t last_lag_ms_ = INT64_MAX;
+  std::optional<Behind> behind_;  // The least lag since it was last short enough for a pause.
   uint64_t passed_ = 0;
   int64_t changes_ = 0;
   Copier copier_;

@@ -1,8 +1,10 @@
 """What the source does to one collection neither ends a mirror nor stops the others."""
 
 import contextlib
+import itertools
 import struct
 import threading
+import time
 
 import bson
 import pytest
@@ -206,6 +208,34 @@ def test_more_refusals_than_can_be_listed_are_no_conflict(make_set, make_mirror)
     back = make_mirror(new, old)
     back.start().following().finish()
     assert_equal(back)
+
+
+def test_finish_fails_if_replacements_keep_the_mirror_behind(make_set, make_mirror):
+    """KB1772. The relay makes each batch of changes later than the last."""
+    source, target = make_set(1, name="old"), make_set(1, name="new")
+    shop, slow, batches = source.client.shop, threading.Event(), itertools.count()
+    shop.c.insert_one({})
+
+    def answer(request, forward):
+        reply, command = forward(request), next(decode_iter(request[BODY_OFFSET:]))
+        if slow.is_set() and "getMore" in command:
+            for n in range(5):
+                out = [{"$out": f"report{n}"}]
+                shop.command("aggregate", "c", pipeline=out, cursor={}, check=False)
+            time.sleep(0.3 + 0.1 * next(batches))
+        return reply
+
+    with relay(source.members[0], answer) as address:
+        uris = (f"mongodb://{address}/?directConnection=true", target.uri)
+        with contextlib.closing(make_mirror(source, target, uris=uris)) as mirror:
+            mirror.start().following()
+            slow.set()
+            mirror.wait_until(target.client.shop.report0.find_one)
+            said = fails(mirror, "finish", "--max-pause-seconds", 1)
+            assert "is replaced so often that the mirror does not catch up" in said
+            slow.clear()
+            mirror.finish()
+    assert_equal(mirror)
 
 
 def test_a_large_collection_that_is_always_replaced_needs_a_long_pause(make_set, make_mirror):
