@@ -248,6 +248,7 @@ def test_run_knows_its_own_next_epoch_after_losing_that_reply_too(make_set, make
         with contextlib.closing(make_mirror(source, target, uris=(source.uri, uri))) as mirror:
             mirror.start().following()
             source.client.shop.c.insert_one({})
+            mirror.wait_until(lambda: renewals)  # Or the first such write could be the finish's.
             mirror.wait_until(target.client.shop.c.find_one).finish()
     assert_equal(mirror)
 
