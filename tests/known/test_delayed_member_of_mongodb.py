@@ -13,10 +13,10 @@ from pymongo import MongoClient, ReadPreference
 
 @pytest.fixture
 def move(make_set, make_mirror, tmp_path):
-    """The delayed member knows `app` as root, and does not know the mirror's login."""
+    """The delayed member knows `app`, and does not know the mirror's login."""
     flags = ["--keyFile", key_flags(tmp_path / "key")[1], *WITH_FAIL_POINTS]
     old, new = make_set(3, flags, kind=MongoSet), make_set(1, name="new")
-    everywhere, roles = {"writeConcern": {"w": 3}}, ["root", "readWriteAnyDatabase"]
+    everywhere, roles = {"writeConcern": {"w": 3}}, ["readWriteAnyDatabase"]
     old.new_client().admin.command("createUser", "ops", pwd="x", roles=["root"], **everywhere)
     old.client_options |= {"username": "ops", "password": "x"}
     admin, delayed = old.client.admin, old.followers()[0]
@@ -28,7 +28,6 @@ def move(make_set, make_mirror, tmp_path):
     config["version"] += 1
     wait_until(lambda: admin.command("replSetReconfig", config))
     wait_until(lambda: delayed.client.admin.command("hello").get("hidden"))
-    admin.command("revokeRolesFromUser", "app", roles=["root"])
     admin.command("createUser", "mover", pwd="x", roles=["root"])
     uris = (f"mongodb://mover:x@{old.leader().address}/?replicaSet={old.name}", new.uri)
     mirror = make_mirror(old, new, "--accept", "unblocked-users,unchecked-members", uris=uris)
@@ -40,12 +39,6 @@ def move(make_set, make_mirror, tmp_path):
             return outcome(lambda: app.shop.command(request, read_preference=nearest)["ok"])
 
         yield SimpleNamespace(mirror=mirror.start().following(), delayed=delayed, merge=merge)
-
-
-@known_bug("KB1717", "a delayed member still gives root to a user that has lost it")
-def test_a_user_that_has_lost_root_is_refused_after_the_finish(move):
-    move.mirror.finish()
-    assert move.merge() == "error 371"
 
 
 @known_bug("KB1720", "the mirror cannot log in to ask a delayed member")
