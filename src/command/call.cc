@@ -63,6 +63,7 @@ Call::Call(Client& client, const wire::Header& header)
       header_(header),
       client_id_(client.connection().client_id()),
       reply_id_(client.NextReplyId()),
+      arrived_at_(member().replica().applied()),
       user_(client.CurrentUser()) {
   StartReply(wire::Connection::TakeBuffer());
   op_.SetInline(true);
@@ -226,10 +227,20 @@ bool Call::IsRevoked(const auth::User* now) const {
   return now == nullptr || now->uuid != user_->uuid || !used_rights_.AllHeldBy(*now);
 }
 
+// The right may have come back since. An older snapshot is history, which the present right covers.
+bool Call::WasRevokedAtSnapshot() const {
+  if (!user_ || !snapshot_ || snapshot_->position() <= arrived_at_) return false;
+  const Kind kind = request_.command->kind;
+  return (kind == Kind::kRead || kind == Kind::kInspect) &&
+         IsRevoked(client_.UserAt(snapshot_).get());
+}
+
 void Call::InterruptIfRevoked() {
   if (!user_ || TakesEffect()) return;
   const std::optional<auth::User> now = FindUser(*this, user_->database, user_->name);
-  if (IsRevoked(now ? &*now : nullptr)) Interrupt();
+  if (!IsRevoked(now ? &*now : nullptr)) return;
+  revoked_ = true;
+  Interrupt();
 }
 
 // A change was judged when it was logged, and its client must still learn whether it took effect.
@@ -447,7 +458,8 @@ Error Call::ForDrivers(const Error& error) const {
 void Call::Finish(std::optional<Error> error) {
   EndWait();
   // Whatever it has read is no newer than the user that is fetched here.
-  if (listing_ && IsRevoked(client_.CurrentUser().get())) Withhold(error);
+  if (revoked_ || (listing_ && IsRevoked(client_.CurrentUser().get())) || WasRevokedAtSnapshot())
+    Withhold(error);
   AuditOutcome(*this, error);
   hold_.reset();
   work_.reset();

@@ -196,6 +196,7 @@ class Call : public std::enable_shared_from_this<Call> {
   void StartReply(std::string buffer);
   Error ForDrivers(const Error& error) const;
   bool IsRevoked(const auth::User* now) const;
+  bool WasRevokedAtSnapshot() const;
   void Withhold(std::optional<Error>& error);
   void Finish(std::optional<Error> error);
   void DescribeFailure(const Error& error);
@@ -210,6 +211,7 @@ class Call : public std::enable_shared_from_this<Call> {
   const int32_t reply_id_;
   Request request_;
   bson::Document unread_fields_;  // See Request::Unread.
+  const Position arrived_at_;     // `user_` is at first as of this, or later.
   std::shared_ptr<const auth::User> user_;
   mutable Rights required_;
   mutable UsedRights used_rights_;
@@ -236,6 +238,7 @@ class Call : public std::enable_shared_from_this<Call> {
   bool greets_ = false;
   write::Sharing sharing_{};
   std::atomic<bool> unattended_ = false;
+  std::atomic<bool> revoked_ = false;  // It was interrupted for that. The right may be back since.
   LastStep last_step_;
   Step after_pool_;                    // See CheckThen.
   Deadline abandon_at_ = kNoDeadline;  // For a write that was killed.

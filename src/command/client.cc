@@ -128,6 +128,14 @@ std::shared_ptr<const auth::User> Client::CurrentUser() {
   return nullptr;
 }
 
+std::shared_ptr<const auth::User> Client::UserAt(
+    const std::shared_ptr<const store::Snapshot>& snapshot) const {
+  const auto record = user_ ? service_.users().FindAt(snapshot, user_->id) : nullptr;
+  if (!record) return nullptr;
+  if (*record == user_->record) return user_;
+  return std::make_shared<const auth::User>(auth::User::Decode(*record));
+}
+
 void Client::LogIn(auth::User user, bool confirmed) {
   unconfirmed_ = confirmed ? nullptr : service_.unconfirmed_logins().Add(user);
   SetUser(std::move(user));

@@ -64,6 +64,9 @@ class Client : public wire::Handler {
 
   // The user as the catalog now has it, so that a change of roles holds from the next request.
   std::shared_ptr<const auth::User> CurrentUser();
+  // Null if the snapshot has no user of that name.
+  std::shared_ptr<const auth::User> UserAt(
+      const std::shared_ptr<const store::Snapshot>& snapshot) const;
   // Unless it is `confirmed`, the login ends if the password turns out to have been replaced.
   void LogIn(auth::User user, bool confirmed);
   void LogOut() { user_.reset(); }

@@ -20,6 +20,14 @@ std::vector<catalog::SetUser> UserChangesIn(const raft::Entry& logged) {
   return {users.begin(), users.end()};
 }
 
+std::shared_ptr<const bson::Document> StoredIn(
+    const std::shared_ptr<const store::Snapshot>& snapshot, std::string_view id) {
+  const auto& stored = snapshot->catalog().users;
+  const auto found = stored.find(id);
+  if (found == stored.end()) return nullptr;
+  return {snapshot, &found->second};
+}
+
 }  // namespace
 
 void Users::ReadLog() {
@@ -69,15 +77,18 @@ std::shared_ptr<const bson::Document> Users::Find(std::string_view id) const {
   return key_holder_;
 }
 
+std::shared_ptr<const bson::Document> Users::FindAt(
+    const std::shared_ptr<const store::Snapshot>& snapshot, std::string_view id) const {
+  return id == kKeyHolder || last_logged_ > snapshot->position() ? Find(id)
+                                                                 : StoredIn(snapshot, id);
+}
+
 std::shared_ptr<const bson::Document> Users::FindReplicated(std::string_view id) const {
   // The lock comes first: ReadLog forgets the changes that a newer snapshot holds.
   std::unique_lock lock(mutex_, std::defer_lock);
   if (last_logged_ > member_.replica().applied()) lock.lock();
   const std::shared_ptr<const store::Snapshot> snapshot = member_.store().Current();
-  const auto& stored = snapshot->catalog().users;
-  const auto found = stored.find(id);
-  std::shared_ptr<const bson::Document> record;
-  if (found != stored.end()) record = {snapshot, &found->second};
+  std::shared_ptr<const bson::Document> record = StoredIn(snapshot, id);
   if (!lock) return record;
   const raft::LogIndex index = member_.replica().log()->index();
   for (const auto& [point, change] : logged_) {

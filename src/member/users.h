@@ -18,6 +18,10 @@
 #include "member/staged_users.h"
 #include "raft/entry.h"
 
+namespace underway::store {
+class Snapshot;
+}
+
 namespace underway::member {
 
 class Users {
@@ -39,6 +43,9 @@ class Users {
   // The record of the user with this catalog key, as of the last ReadLog or later; null if there
   // is none.
   std::shared_ptr<const bson::Document> Find(std::string_view id) const;
+  // As that snapshot has it, unless this member goes by something newer than its store.
+  std::shared_ptr<const bson::Document> FindAt(
+      const std::shared_ptr<const store::Snapshot>& snapshot, std::string_view id) const;
 
   StagedUsers& staged() { return staged_; }
   auth::LoginThrottle& throttle() { return throttle_; }

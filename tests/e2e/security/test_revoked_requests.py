@@ -6,6 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import TIMEOUT, wait_until
 from locked_set import ROOT, create_first_user, key_flags, make_locked_set
+from pymongo.driver_info import DriverInfo
+from raw_wire import Raw
 from refusals import refused
 
 UNAUTHORIZED = 13
@@ -125,6 +127,26 @@ def test_a_running_batch_of_a_cursor_is_ended(shop, loss):
     shop.revoke(loss)
     with refused(UNAUTHORIZED):
         reply.result(TIMEOUT)
+
+
+def test_a_read_shows_nothing_that_existed_only_while_its_right_was_away(members, shop):
+    """KB1775"""
+    root, login = shop.root, {"username": "ana", "password": "secret-word"}
+    ana = members.new_client(**login, authSource=root.name, driver=DriverInfo("async"))[root.name]
+    find = {"find": "brief", "readConcern": {"level": "snapshot"}}
+    ana.command(find)
+    for _ in range(5):
+        # An asynchronous driver's read waits a moment for this connection, and takes the last pin.
+        with Raw(members.leader()):
+            reply = shop.send(ana, find, may_end=True, check=False)
+            root.command("updateUser", "ana", roles=[])
+            root.brief.insert_one({})
+            root.command(find)
+            root.brief.delete_one({})
+            root.command("updateUser", "ana", roles=["read"])
+            outcome = reply.result(TIMEOUT)
+        assert outcome.get("code") == UNAUTHORIZED or outcome["cursor"]["firstBatch"] == []
+    assert ana.command(find)["cursor"]["firstBatch"] == []
 
 
 LAST = {"$expr": {"$eq": [{"$add": [LONG_ZERO, "$last"]}, 1]}}
