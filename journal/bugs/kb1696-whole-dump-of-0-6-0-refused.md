@@ -17,3 +17,6 @@ or neither. Undoing that fix lost: it makes an administrator without a word, whi
 **Tests.** `test_one_user_of_an_earlier_release_speaks_for_the_others_in_its_dump` and `test_0_6_0_dumps_a_user_of_an_upgraded_leader_as_underways`. `tests/known/test_access.py` keeps what is open.
 
 **Half undone.** The cost above was a widened right ([KB1728](kb1728-one-user-vouched-for-another.md)), so each user is judged alone again, and the first test above now asks for the refusal. The ids of an upgraded leader stay.
+
+**A way on.** The refusal now names `--tempUsersColl=tempusers_of_underway`, by which the operator says that the dump is Underway's. All its users are then restored with their passwords, so none has to be made again.
+`test_an_operator_can_vouch_for_a_user_that_looks_like_mongodbs` shows it. Without that option the refusal stays, since admitting such a user is KB1641.

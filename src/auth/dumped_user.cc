@@ -55,10 +55,13 @@ std::string RandomUserIdOfUnderway() {
   return id;
 }
 
-bool MayBeOfEarlierRelease(bson::View dumped) {
+bool IsOfMongoDb(bson::View dumped) {
   const bson::Value credentials = dumped["credentials"];
-  return dumped[kOwnRolesField].missing() && credentials.type() == bson::Type::kDocument &&
-         credentials.AsView()["SCRAM-SHA-1"].missing();
+  return credentials.is(bson::Type::kDocument) && !credentials.AsView()["SCRAM-SHA-1"].missing();
+}
+
+bool MayBeOfEarlierRelease(bson::View dumped) {
+  return dumped[kOwnRolesField].missing() && !IsOfMongoDb(dumped);
 }
 
 bool MayBeOfMongoDb(bson::View dumped) {
@@ -119,8 +122,7 @@ User FromDump(bson::View dumped) {
     const bson::View role = ToDocument(element);
     user.roles.emplace_back(ToString(Field(role, "role")), ToString(Field(role, "db")));
   }
-  // Only MongoDB makes such credentials.
-  if (!ToDocument(Field(dumped, "credentials"))["SCRAM-SHA-1"].missing()) RefuseCustomRoles(user);
+  if (IsOfMongoDb(dumped)) RefuseCustomRoles(user);
   return user;
 }
 

@@ -24,6 +24,8 @@ std::string RandomUserIdOfUnderway();
 // Whether it may be a user of MongoDB. Releases before 0.6.1 mark no dump, but all bits of their
 // ids are random, so only one in 64 of their users looks like MongoDB's.
 bool MayBeOfMongoDb(bson::View dumped);
+// Whether it has a credential that only MongoDB makes.
+bool IsOfMongoDb(bson::View dumped);
 // Whether a release before 0.6.1 can have dumped it.
 bool MayBeOfEarlierRelease(bson::View dumped);
 

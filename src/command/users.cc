@@ -30,6 +30,11 @@ constexpr std::chrono::milliseconds kFollowersSlice{100};
 constexpr int64_t kMaxDumpedBytes = 16 << 20;
 constexpr size_t kMaxRoles = 256;
 constexpr size_t kMaxNameBytes = 256;
+// By staging users under this name, an operator says that a dump's roles are Underway's.
+constexpr std::string_view kStagedFromUnderway = "tempusers_of_underway";
+constexpr std::string_view kRestoreWithoutUsers =
+    "mongorestore now ends before it builds any index: run it again with --drop and without the "
+    "users, as by --nsExclude='admin.system.*'";
 
 bool IsRoot(const User& user) { return user.LevelOn(auth::kAdminDatabase) == Level::kAdmin; }
 
@@ -225,23 +230,36 @@ void RevokeRoles(Call& call) {
 
 void DropUser(Call& call) { Replace(call, NamedUser(call), std::nullopt); }
 
-// The database whose custom roles a restore has staged, or empty for all, or nothing for none.
-using RolesListed = std::optional<std::string_view>;
+// A dump does not say who made it. This is what its restore shows.
+struct Origin {
+  std::string database;      // Empty for all.
+  bool lists_roles = false;  // The custom roles of that database are staged too.
+  bool vouched_for = false;  // See kStagedFromUnderway.
+  bool is_mongodbs = false;  // One of its users proves that.
+};
 
-// A dump does not say who made it.
-void RefuseUnlistedRoles(bson::View dumped, const User& user, RolesListed listed) {
-  if (listed == "" || !auth::MayBeOfMongoDb(dumped)) return;
+// MongoDB keeps the ids and marks of users that came from Underway, so neither is a proof. An id
+// alone counts only in a dump of everything, where MongoDB's custom roles would be listed.
+bool HasOwnRoles(bson::View dumped, const Origin& origin) {
+  return origin.vouched_for || (!origin.is_mongodbs && !auth::MayBeOfMongoDb(dumped) &&
+                                (origin.database.empty() || !auth::MayBeOfEarlierRelease(dumped)));
+}
+
+void RefuseUnlistedRoles(bson::View dumped, const User& user, const Origin& origin) {
   for (const Role& role : user.roles) {
-    if (role.database == listed || auth::IsInMongoDb(role)) continue;
+    const bool listed =
+        origin.lists_roles && (origin.database.empty() || role.database == origin.database);
+    if (listed || auth::IsInMongoDb(role) || HasOwnRoles(dumped, origin)) continue;
     Fail(Code::kRoleNotFound,
-         "{}@{} may be a custom role of MongoDB, and Underway's role of that name is another",
-         role.name, role.database);
+         "{}@{} may be a custom role of MongoDB, and Underway's role of that name is another. If "
+         "this is a dump of Underway, restore it with --tempUsersColl={}",
+         role.name, role.database, kStagedFromUnderway);
   }
 }
 
-User CheckedFromDump(bson::View dumped, RolesListed listed) try {
+User CheckedFromDump(bson::View dumped, const Origin& origin) try {
   User user = auth::FromDumpWithExtras(dumped);
-  RefuseUnlistedRoles(dumped, user, listed);
+  RefuseUnlistedRoles(dumped, user, origin);
   CheckDatabaseName(user.database);
   CheckUserName(user.name);
   for (Role& role : std::exchange(user.roles, {})) {
@@ -273,13 +291,13 @@ struct DumpedUsers {
 };
 
 DumpedUsers ReadDumped(const store::CollectionView* users, const store::CollectionView* roles,
-                       bson::View given, std::string_view database, bool has_roles) try {
-  ForEachDumped(roles, database, [](bson::View role) {
+                       bson::View given, Origin origin) try {
+  ForEachDumped(roles, origin.database, [](bson::View role) {
     Unsupported(fmt::format("restoring the custom role {}", bson::ToJson(role["_id"])));
   });
   DumpedUsers dumped;
-  const auto add = [&](bson::View document, RolesListed listed) {
-    const User user = CheckedFromDump(document, listed);
+  const auto add = [&](bson::View document) {
+    const User user = CheckedFromDump(document, origin);
     if (!user.extras[auth::kInactiveRolesField].missing()) {
       LogWarning("the dumped user {} has roles that grant nothing here: usersInfo lists them",
                  User::Id(user.database, user.name));
@@ -287,10 +305,10 @@ DumpedUsers ReadDumped(const store::CollectionView* users, const store::Collecti
     dumped.by_id[User::Id(user.database, user.name)] = user;
     CheckUserCount(dumped.by_id.size());
   };
-  const RolesListed listed = has_roles ? RolesListed(database) : std::nullopt;
-  ForEachDumped(users, database, [&](bson::View user) { add(user, listed); });
-  for (const bson::Element& user : given)
-    add(ToDocument(user), database);  // A mirror has judged them.
+  ForEachDumped(users, "", [&](bson::View user) { origin.is_mongodbs |= auth::IsOfMongoDb(user); });
+  ForEachDumped(users, origin.database, add);
+  origin.lists_roles = true;  // A mirror has judged those that it gives.
+  for (const bson::Element& user : given) add(ToDocument(user));
   return dumped;
 } catch (const Error& error) {
   return {.error = error};
@@ -304,11 +322,21 @@ void SetEachUser(Call& call, const std::shared_ptr<std::vector<catalog::SetUser>
   });
 }
 
-// Before set version 8 each change is an entry of its own. Then drops come after the users that
-// replace them, and the caller's change comes last, since the others are checked against its roles.
+// Before set version 8 each change is an entry of its own, and a failover can cut them short. Only
+// a mirror may make several, since it repeats them. Then drops come after the users that replace
+// them, and the caller's change comes last, since the others are checked against its roles.
 void SetUsers(Call& call, std::vector<catalog::SetUser> changes, const std::string& caller) {
   if (call.member().replica().AllMembersRead(kSetVersion8)) {
     return ChangeUsers(call, catalog::SetUsers{std::move(changes)});
+  }
+  const auto differs = [](const catalog::SetUser& change) {
+    return change.record != change.expected;
+  };
+  if (!call.arguments().Has("users") && std::ranges::count_if(changes, differs) > 1) {
+    Fail(Code::kNotImplemented,
+         "no user was restored: changing several at once needs every member to be upgraded first. "
+         "{}",
+         kRestoreWithoutUsers);
   }
   std::ranges::stable_sort(changes, {}, [&](const catalog::SetUser& change) {
     return std::pair(change.id == caller, !change.record);
@@ -344,12 +372,8 @@ void MergeUsers(Call& call, DumpedUsers dumped) {
   const std::string_view database = ToString(call.arguments()["db"]);
   if (call.arguments().Has("tempUsersCollection")) CheckNoneLost(call, dumped, database);
   if (dumped.error && call.arguments().Has("users")) throw Error(*dumped.error);
-  if (dumped.error) {
-    Fail(dumped.error->code(),
-         "{}. mongorestore now ends before it builds any index: run it again with --drop and "
-         "without the users, as by --nsExclude='admin.system.*'",
-         dumped.error->what());
-  }
+  if (dumped.error)
+    Fail(dumped.error->code(), "{}. {}", dumped.error->what(), kRestoreWithoutUsers);
   const bool has_none = dumped.by_id.empty();
   const bool only_roles =
       has_none &&
@@ -385,8 +409,11 @@ void MergeUsers(Call& call, DumpedUsers dumped) {
 // mongorestore puts a dump's users and roles into two collections, and then sends this. A mirror
 // gives `users` instead, which are added or changed in place.
 void RestoreUsers(Call& call) {
+  const auto name_in = [&](std::string_view field) {
+    return call.arguments().Optional(field, bson::ToString).value_or("");
+  };
   const auto named = [&](std::string_view field) {
-    const std::string_view ns = call.arguments().Optional(field, bson::ToString).value_or("");
+    const std::string_view ns = name_in(field);
     if (!ns.empty() && !IsTrusted(ns)) {
       Fail(Code::kInvalidNamespace,
            "lesser roles can write to {}: use a name in admin that begins with tempusers or "
@@ -395,15 +422,15 @@ void RestoreUsers(Call& call) {
     }
     return call.snapshot()->Find(ns);
   };
-  const auto read =
-      [snapshot = call.snapshot(), users = named("tempUsersCollection"),
-       roles = named("tempRolesCollection"),
-       has_roles =
-           !call.arguments().Optional("tempRolesCollection", bson::ToString).value_or("").empty(),
-       given = bson::Document(call.arguments().Array("users")),
-       database = std::string(ToString(call.arguments()["db"]))] {
-        return ReadDumped(users, roles, given, database, has_roles);
-      };
+  const Origin origin{
+      .database = std::string(ToString(call.arguments()["db"])),
+      .lists_roles = !name_in("tempRolesCollection").empty(),
+      .vouched_for =
+          name_in("tempUsersCollection").starts_with(fmt::format("admin.{}", kStagedFromUnderway))};
+  const auto read = [snapshot = call.snapshot(), users = named("tempUsersCollection"),
+                     roles = named("tempRolesCollection"),
+                     given = bson::Document(call.arguments().Array("users")),
+                     origin] { return ReadDumped(users, roles, given, origin); };
   call.service().parse_pool().Post(
       [read, next = call.Await<DumpedUsers>(MergeUsers)] { next(read()); });
 }

@@ -48,7 +48,9 @@ def test_a_relay_behind_a_pipe_cannot_create_the_first_user(make_set, tmp_path):
     assert not bson.decode(reply)["ok"]
 
 
-@known_bug("KB1354", "a user of MongoDB whose id release 0.6.0 made passes for Underway's")
+@known_bug(
+    "KB1354", "with its roles left out, a whole dump of users from 0.6.0 passes for Underway's"
+)
 def test_a_custom_role_is_refused_for_a_user_that_came_from_underway(make_set):
     source, target = make_set(1, kind=MongoSet).client, make_set(1).client
     source.admin.command("createRole", "admin", privileges=[], roles=[])
@@ -56,11 +58,13 @@ def test_a_custom_role_is_refused_for_a_user_that_came_from_underway(make_set):
     source.shop.command("createUser", "app", mechanisms=["SCRAM-SHA-256"], **user)
     dumped = source.admin.system.users.find_one() | {"userId": bson.Binary(bytes(16), 4)}
     target.admin.tempusers.insert_one(dumped)
-    merge = {"_mergeAuthzCollections": 1, "tempUsersCollection": "admin.tempusers", "db": "shop"}
+    merge = {"_mergeAuthzCollections": 1, "tempUsersCollection": "admin.tempusers", "db": ""}
     assert not target.admin.command(merge, check=False)["ok"]
 
 
-@known_bug("KB1696", "the only user of a dump of 0.6.0 is refused if its id looks like MongoDB's")
+@known_bug(
+    "KB1696", "the only user of a dump of 0.6.0 needs consent if its id looks like MongoDB's"
+)
 def test_the_only_user_of_a_whole_dump_of_0_6_0_is_restored(make_set, release_0_6_0):
     source, target = make_set(1, start=False), make_set(1).client
     source.members[0].binary = release_0_6_0

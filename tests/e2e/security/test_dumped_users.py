@@ -42,10 +42,15 @@ def dumped(database, name, password, role="read"):
 OF_MONGODB = dumped("admin", "any", "any")["credentials"] | {"SCRAM-SHA-1": {}}
 
 
-def restore(client, users, **options):
-    client.admin.tempusers.drop()
-    client.admin.tempusers.insert_many(users)
-    client.admin.command("_mergeAuthzCollections", tempUsersCollection="admin.tempusers", **options)
+VOUCHED_FOR = "tempusers_of_underway"
+OF_0_6_0 = {"userId": Binary(bytes(16), 4)}
+
+
+def restore(client, users, staging="tempusers", **options):
+    staged = client.admin[staging]
+    staged.drop()
+    staged.insert_many(users)
+    client.admin.command("_mergeAuthzCollections", tempUsersCollection=staged.full_name, **options)
 
 
 def users_of(db):
@@ -244,6 +249,38 @@ def test_one_user_of_an_earlier_release_does_not_speak_for_the_others_in_its_dum
     assert users_of(db) == []
 
 
+def test_an_id_of_0_6_0_proves_nothing_in_a_dump_of_one_database(db):
+    """KB1354"""
+    user = dumped(db.name, "a", "one") | {"roles": [{"role": "admin", "db": "admin"}]} | OF_0_6_0
+    with refused(31, "custom role"):
+        restore(db.client, [user], db=db.name, tempRolesCollection="admin.temproles")
+    assert users_of(db) == []
+
+
+@pytest.mark.parametrize("sign", [OF_0_6_0, {"underwayRoles": True}])
+def test_one_user_of_mongodb_shows_that_the_whole_dump_is_mongodbs(db, sign):
+    """KB1354"""
+    moved = dumped(db.name, "a", "one", "admin") | sign
+    native = dumped(db.name, "b", "two") | {"credentials": OF_MONGODB}
+    with refused(31, "custom role"):
+        restore(db.client, [moved, native], db="")
+    assert users_of(db) == []
+    restore(db.client, [moved], db="")
+    db.command("dropUser", "a")
+
+
+def test_an_operator_can_vouch_for_a_user_that_looks_like_mongodbs(db):
+    """KB1696"""
+    user = dumped(db.name, "a", "one", "admin") | {"userId": Binary.from_uuid(uuid.uuid4())}
+    with refused(31, f"--tempUsersColl={VOUCHED_FOR}"):
+        restore(db.client, [user], db="")
+    with refused(31, "is a custom role"):
+        restore(db.client, [user | {"credentials": OF_MONGODB}], VOUCHED_FOR, db="")
+    restore(db.client, [user], VOUCHED_FOR, db="")
+    assert [each["roles"] for each in users_of(db)] == [user["roles"]]
+    db.command("dropUser", "a")
+
+
 def test_0_6_0_dumps_a_user_of_an_upgraded_leader_as_underways(make_set, db, release_0_6_0):
     """KB1696"""
     members = make_set(2, start=False)
@@ -303,13 +340,30 @@ def test_they_are_refused_beside_a_member_of_0_6_0(make_set, release_0_6_0):
         restore(members.client, [dumped("shop", "a", "one", "dbAdmin")], db="")
 
 
+def test_beside_a_member_of_0_6_0_a_restore_changes_one_user_or_none(make_set, release_0_6_0):
+    """KB1368"""
+    members = make_set(2, start=False)
+    new, old = members.members
+    old.binary = release_0_6_0
+    make_leader(members.start(), new)
+    client, (a, b, c) = members.client, (dumped("shop", name, "one") for name in "abc")
+    restore(client, [a], db="")
+    for dump, drop in (([b, c], False), ([b], True)):
+        with refused(naming="upgraded first"):
+            restore(client, dump, db="", drop=drop)
+    assert [user["user"] for user in users_of(client.shop)] == ["a"]
+    restore(client, [a, b], db="", drop=True)
+    assert [user["user"] for user in users_of(client.shop)] == ["a", "b"]
+
+
 def test_own_roles_come_back_from_a_dump_of_one_database(db):
     roles = [{"role": "archive", "db": "admin"}]
     db.command("createUser", "app", pwd="one", roles=roles)
     of_0_6_0 = dumped(db.name, "old", "two") | {"roles": roles, "userId": Binary(bytes(16), 4)}
     dump = [db.client.admin.system.users.find_one({"db": db.name}), of_0_6_0]
     db.command("dropUser", "app")
-    restore(db.client, dump, db=db.name)
+    restore(db.client, dump[:1], db=db.name)
+    restore(db.client, dump, VOUCHED_FOR, db=db.name)
     assert [user["roles"] for user in users_of(db)] == [roles, roles]
 
 
