@@ -15,3 +15,7 @@ users with a role on every database. The holder of the key reads as `local.__sys
 
 **What stays open, and why.** A dropped operator still gets the status and `/metrics` of such a member. The member has the same disk and hears the same silence whether or not that operator was dropped
 elsewhere, so it admits both or neither. Admitting neither ends `underway status` and `/metrics` in every outage, which the manual promises. `tests/known/test_access.py` keeps the case.
+
+**Admitting neither was tried, and undone.** An independent, model-run review noted that this is a trade-off and not a proof, which is right. In a trial build, a member with stale users took only the key holder's login.
+The expected failure then passed. Five of the other 28 tests that ran failed, four of them in `test_survivor.py`: an administrator could no longer log in to back up or force a survivor, as the manual's recovery says to.
+The key holder would need those rights, and every monitor would need the key, which reads all data, to scrape a member in an outage. That gives away more than the leak, which is a status and counters, with no document in them.

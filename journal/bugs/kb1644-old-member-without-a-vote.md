@@ -11,3 +11,5 @@
 **Not covered.** A member that was away while the version rose gets no entries until it is upgraded, and its own old binary says only that it is far behind.
 
 **Test.** `test_an_old_member_without_a_vote_holds_the_set_version_until_it_is_away`.
+
+**Expected failure.** `test_an_old_member_without_a_vote_catches_up_after_an_upgrade` in `tests/known/test_beside_0_6_0.py` shows what is not covered. It passes if the member returns with the new binary.

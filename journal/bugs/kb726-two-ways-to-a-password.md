@@ -21,5 +21,10 @@ Counting every named Unix socket and every UDP socket failed: ordinary programs 
 
 **Test.** `test_metrics_take_no_password_in_the_clear_beyond_loopback`, `test_first_user.py` and `PeerAccount`.
 
-**Why the rest has no fix.** A relay that is fed through a pipe has the account, the descriptors and the bytes of `echo ... | mongosh`, which the manual allows. Who fed the pipe may have exited, or be any number of pipes and
+**What stays open.** A relay that is fed through a pipe has the account, the descriptors and the bytes of `echo ... | mongosh`, which the manual allows. Who fed the pipe may have exited, or be any number of pipes and
 files away. So the member admits both or neither. `tests/known/test_access.py` keeps the case.
+
+**Admitting neither was tried, and undone.** An independent, model-run review proposed always asking for the key. A build that did so passed the expected failure. The Debian package and the manual's deployment would not
+notice, since they give `--key-file`, and the demo has no logins. But of the 65 security tests of release 0.6.0, which create their first user as its manual allows, 56 then failed, against 2 without the change.
+`underway user create` without `--key-file` would end too, and `tools/pinned_sets.py` uses that. The manual of 0.6.0 already forbids a relay under the member's account, so those who follow it would lose their scripts and gain nothing.
+This is a choice for compatibility, not a proof that no fix exists. A release that may break such scripts should always ask for the key, and delete `tls/relays.cc`.

@@ -15,3 +15,13 @@ beside the user's record, and grant nothing. `test_custom_data_and_built_in_role
 then give a user more rights than it has here. A member of 0.6.0 would drop the field at the next change of that user, hence the version.
 
 **Who is still refused.** A user with `authenticationRestrictions` would get wider rights, and one with only SCRAM-SHA-1 could not log in. A custom role's definition would be lost with exit code 0.
+
+**Other answers were tried.** A relay before a member gave the real `mongorestore` each kind of answer:
+
+| Answer | Exit code | Unique index |
+|---|---|---|
+| The merge fails, or has a `writeConcernError`, or has `writeErrors` | 1 | Not built |
+| The merge passes and restores nobody | 0, with no message | Built |
+| The staged user is refused with error 121, and the merge passes | 0, with one line about the error and "0 document(s) failed to restore" | Built |
+
+No answer gives both the indexes and a failing exit code. The last two report success for a restore that lacks users, which is worse than the bug, so neither was kept.
