@@ -64,6 +64,11 @@ std::shared_ptr<const store::Snapshot> Pins::FindSince(Position position) const 
   return serves ? pins.back().Use() : nullptr;
 }
 
+Deadline Pins::SessionsEnd() const {
+  const std::lock_guard lock(mutex_);
+  return pins_[1].empty() ? Deadline::min() : pins_[1].back().expiry;
+}
+
 Deadline Pins::NextExpiry() const {
   Deadline next = kNoDeadline;
   for (const std::deque<Pin>& pins : pins_) {

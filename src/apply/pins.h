@@ -36,6 +36,8 @@ class Pins {
   std::shared_ptr<const store::Snapshot> Find(Position position) const;
   // The newest for sessions, if it is at or after `position` and has five minutes left.
   std::shared_ptr<const store::Snapshot> FindSince(Position position) const;
+  // When the last of those for sessions expires. In the past if there is none.
+  Deadline SessionsEnd() const;
 
  private:
   struct Pin {

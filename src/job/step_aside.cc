@@ -73,6 +73,13 @@ bool IsPastReaders(const store::Snapshot& snapshot) {
   });
 }
 
+// Such a copy's side buffer goes on growing, so it could be discarded during a long wait.
+bool SecondCopyRunsOut(const store::Snapshot& snapshot, uint64_t room) {
+  return std::ranges::any_of(snapshot.unfinished(), [room](const store::CollectionView& each) {
+    return each.layout().next && room <= LiveBytes(each) / 8;
+  });
+}
+
 }  // namespace
 
 bool StepAside::Update(const replica::Status& status, bool can_read, int set_version, bool wanted) {
@@ -110,6 +117,7 @@ bool StepAside::Update(const replica::Status& status, bool can_read, int set_ver
     next.wait = "waiting for another migration in place";
   }
   if (defers) NarrowPins();
+  if (grace_ && !std::ranges::includes(Migrating(store_), grace_->collections)) grace_.reset();
   const std::string reader = wanted && !defers ? LongReader() : "";
   if (!reader.empty()) {
     next.busy = true;
@@ -118,11 +126,25 @@ bool StepAside::Update(const replica::Status& status, bool can_read, int set_ver
     attempt_ = {};
   } else if (!next.wait.empty()) {
     attempt_ = {.patience = attempt_.patience};
+  } else if (!attempt_.aside_since && AwaitsSessions()) {
+    // It keeps its turn, so that the leader's wait comes after the others' turns. The member that
+    // leads next then has the whole snapshot of every session that is still open.
+    next.wait = "waiting for snapshot sessions to expire, to migrate in place";
   } else {
     AwaitReaders(status, next);
   }
   const std::lock_guard lock(mutex_);
   return std::exchange(standing_, next) != next;
+}
+
+bool StepAside::AwaitsSessions() {
+  const Clock::time_point now = Clock::now();
+  const Deadline end = pins_.SessionsEnd();
+  if (end <= now || SecondCopyRunsOut(*store_.Current(), DiskRoom::Of(*store_.ledger()).bytes)) {
+    return false;
+  }
+  if (!grace_) grace_ = Grace{Migrating(store_), end};
+  return now < grace_->end;
 }
 
 // The patience doubles, so that readers which always overlap are outlasted in the end.

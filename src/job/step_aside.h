@@ -8,6 +8,7 @@
 
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "job/plan.h"
 #include "replica/status.h"
@@ -39,6 +40,14 @@ class StepAside {
     Clock::duration patience = std::chrono::seconds(3);
   };
 
+  // The wait for the snapshot sessions that were open when this member got its turn. Later ones do
+  // not prolong it, and there is no other while all of these collections still migrate.
+  struct Grace {
+    std::set<catalog::CollectionId> collections;
+    Deadline end;
+  };
+
+  bool AwaitsSessions();
   // What this member waits for while it serves, if anything.
   std::string LongReader();
   // Takes the migrating collections out of the snapshots that are kept only for reads to come.
@@ -49,6 +58,7 @@ class StepAside {
   const std::function<bool()> is_copied_;
   apply::Pins& pins_;
   Attempt attempt_;
+  std::optional<Grace> grace_;
   Clock::time_point led_at_ = Clock::now();  // By another member.
   Clock::time_point spared_at_ = led_at_;
   mutable std::mutex mutex_;

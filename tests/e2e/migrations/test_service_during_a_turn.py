@@ -140,16 +140,6 @@ def test_a_paused_turn_outlasts_a_force(make_set, left_out):
     assert {each["_id"]: each for each in invoices.on(aside).find()} == invoices.model
 
 
-def test_a_snapshot_session_keeps_no_member_aside(make_set):
-    members = tight_set(make_set)
-    invoices = Invoices(members, count=1)
-    members.wait_until_caught_up()
-    with members.client.start_session(snapshot=True) as session:
-        invoices.collection.find_one(session=session)
-    invoices.migrate(2, rate=0)
-    wait_until(lambda: all(invoices.format_on(m) == 2 for m in members.members), "the migration")
-
-
 def test_a_member_serves_while_it_waits_for_a_long_cursor(make_set):
     members = tight_set(make_set)
     invoices = Invoices(members, count=100)
@@ -204,30 +194,3 @@ def test_the_others_pass_a_member_that_waits_for_a_cursor(make_set):
     assert invoices.format_on(held) == 1
     assert len(list(cursors[held])) == len(invoices.model) - 1
     wait_until(lambda: invoices.format_on(held) == 2, "its own turn")
-
-
-def test_a_snapshot_session_reads_other_collections_after_every_turn(make_set):
-    members = tight_set(make_set)
-    invoices, shop = Invoices(members, count=100), members.client.shop
-    before = [{"_id": n, "a": n} for n in range(100)]
-    for name in ("changed", "dropped"):
-        shop[name].insert_many(before)
-        shop[name].create_index("a")
-    members.wait_until_caught_up()
-    with members.client.start_session(snapshot=True) as session:
-        assert wait_until(lambda: list(shop.changed.find(session=session))) == before
-        shop.changed.update_many({}, {"$inc": {"a": 1000}})
-        shop.dropped.drop()
-        invoices.migrate(2, rate=0)
-        wait_until(lambda: all(invoices.format_on(m) == 2 for m in members.members), "the turns")
-        members.wait_until_healthy()
-        for name in ("changed", "dropped"):
-            for hint in ("_id_", "a_1"):
-                assert list(shop[name].find(hint=hint, session=session)) == before
-        with refused(239):
-            invoices.collection.find_one(session=session)
-        lookup = {"$lookup": {"from": "invoices", "pipeline": [], "as": "all"}}
-        with refused(239):
-            shop.changed.aggregate([lookup], session=session)
-    with members.client.start_session(snapshot=True) as session:
-        assert invoices.collection.count_documents({}, session=session) == 100
