@@ -8,4 +8,9 @@
 
 **Test.** `test_an_out_fails_if_its_indexes_find_no_room`, for followers.
 
-**What remains, by reading.** Followers that are above that line, but lack the room for this very build, still make the `$out` wait until its time limit.
+**What that left.** Followers that were above that line, but lacked the room for this very build, still made the `$out` wait until its time limit. So did one such follower beside a dead one.
+
+**Second fix.** The guess from the room for writes is gone. Each member's job report says whether the build waits for disk space. The `$out` fails once, for 10 s, one does and the others in reach, with those that have voted, are no majority.
+Members of 0.6.0 do not report it, so a `$out` waits for them as it did in that release.
+
+**Test.** `test_an_out_needs_a_majority_with_room_for_its_own_indexes`. Two of its cases ran into their time limit without the fix.

@@ -8,4 +8,4 @@
 
 **Test.** `test_an_out_whose_build_advances_outlasts_a_small_disk_for_the_log`.
 
-**What remains, by reading.** With such disks, a `$out` still fails if its followers build over 10 s longer than the leader.
+That left a `$out` failing if its followers built over 10 s longer than the leader. The second fix of KB1686 no longer looks at the room for writes.

@@ -10,9 +10,7 @@
 #include "command/writes.h"
 #include "job/engine.h"
 #include "member/member.h"
-#include "replica/majority_room.h"
 #include "replica/space.h"
-#include "store/store.h"
 #include "write/blocks.h"
 #include "write/merge_rule.h"
 #include "write/transactions.h"
@@ -36,28 +34,11 @@ struct RoomCheck {
   void operator()() {
     if (Clock::now() < next) return;
     next = Clock::now() + std::chrono::seconds(1);
-    const auto lacks_room = [this](const bson::Document& listed) {
-      if (bson::ExactInteger(listed["id"]) != static_cast<int64_t>(job)) return false;
-      const auto says = [&](std::string_view field, std::string_view start) {
-        return listed[field].is(bson::Type::kString) && listed[field].AsString().starts_with(start);
-      };
-      return says("note", "waiting for disk space") ||
-             (says("phase", "waiting") && MajorityIsBelowTheLine());
-    };
-    const bool waits = std::ranges::any_of(member.jobs().List(/*all=*/false), lacks_room);
-    seconds = waits ? seconds + 1 : 0;
+    seconds = jobs.LacksRoom(job) ? seconds + 1 : 0;
     if (seconds > kSecondsWithoutRoom) throw replica::NearlyFull("$out cannot build its indexes");
   }
 
-  // The others report only their room for writes. Their line for jobs is taken to be as far above.
-  bool MajorityIsBelowTheLine() const {
-    const runtime::DiskLedger& ledger = *member.store().ledger();
-    const uint64_t room = member.replica().majority_room().reported().writes;
-    return room != UINT64_MAX &&
-           room + ledger.Line(runtime::Claim::kWrites) <= ledger.Line(runtime::Claim::kJobs);
-  }
-
-  member::Member& member;
+  const job::Engine& jobs;
   catalog::JobId job;
   Deadline next = Clock::now();
   int seconds = 0;
@@ -167,7 +148,8 @@ void OutputWriter::AwaitIndexes(const std::string& ns, const catalog::Applied& b
     const auto start = [&](const auto& done) {
       member_.jobs().AwaitLive(job.first, ns, job.second, done);
     };
-    const auto error = Await<std::optional<Error>>(start, nullptr, RoomCheck{member_, job.first});
+    const auto error =
+        Await<std::optional<Error>>(start, nullptr, RoomCheck{member_.jobs(), job.first});
     if (error) throw Error(*error);
   }
 }

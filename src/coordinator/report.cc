@@ -14,6 +14,7 @@ void Fields(Progress& progress, auto&& field) {
   field("percent", progress.percent);
   field("need", progress.need);
   field("work", progress.work);
+  field("lacksRoom", progress.lacks_room);
 }
 
 void Fields(Report& report, auto&& field) {

@@ -34,6 +34,8 @@ struct Progress {
   int percent = 0;
   Need need = Need::kUnknown;
   uint64_t work = 0;  // Changes whenever the job advances.
+  // It waits for disk space. Release 0.6.0 never says so.
+  bool lacks_room = false;
 };
 
 // What a member sees, at one snapshot.

@@ -34,6 +34,10 @@ int64_t NowMillis() {
       .count();
 }
 
+bool WaitsForSpace(const LocalState& state) {
+  return state.note.starts_with("waiting for disk space");
+}
+
 // Shared with callbacks, which may outlive the engine.
 struct Inbox {
   template <class Edit>
@@ -199,6 +203,28 @@ class Engine::Parts {
       }
     }
     return enforcers;
+  }
+
+  bool LacksRoom(catalog::JobId build) const {
+    if (WaitsForSpace(runner_.State(build))) return true;
+    const std::vector<replica::MemberStatus> members = replica_.status().members;
+    const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+    const catalog::Job* job = snapshot->catalog().FindJob(build);
+    if (job == nullptr || !job->running()) return false;
+    const std::lock_guard lock(inbox_->mutex);
+    coordinator::Reports reports;
+    for (const auto& [member, report] : inbox_->latest) reports[member] = &report;
+    size_t voters = 0, able = 0, lacking = 0;
+    for (const replica::MemberStatus& member : members) {
+      if (!member.voter) continue;
+      ++voters;
+      if (member.id == self_ || job->votes.contains(member.id)) {
+        ++able;
+      } else if (member.reachable) {
+        ++(coordinator::ProgressOf(reports, member.id, build).lacks_room ? lacking : able);
+      }
+    }
+    return lacking > 0 && 2 * able <= voters;
   }
 
   Runner& runner() { return runner_; }
@@ -395,6 +421,7 @@ class Engine::Parts {
       if (!local.need && !IsComplete(snapshot, job)) continue;
       coordinator::Progress& progress = view.progress[id];
       progress.stalled = local.stalled;
+      progress.lacks_room = WaitsForSpace(local);
       progress.objection = local.objection;
       progress.need = local.need.value_or(coordinator::Need::kNothing);
       const Tally& tally = local.reading.tally;
@@ -494,6 +521,7 @@ std::vector<bson::Document> Engine::List(bool all) const { return parts_->List(a
 std::set<MemberId> Engine::Enforcers(const catalog::Catalog& catalog, catalog::JobId build) const {
   return parts_->Enforcers(catalog, build);
 }
+bool Engine::LacksRoom(catalog::JobId build) const { return parts_->LacksRoom(build); }
 OpenBuilds& Engine::open_builds() { return parts_->open_builds(); }
 void Engine::LogAnswer(catalog::JobId build) { parts_->LogAnswer(build); }
 int64_t Engine::CountReady(catalog::JobId build, Clock::time_point since) const {

@@ -66,6 +66,10 @@ class Engine {
   // One that is away may have lost its disk, so only those count that have said so `since` then.
   int64_t CountReady(catalog::JobId build, Clock::time_point since) const;
 
+  // On a leader: whether the build waits for disk space here, or on a voter without which it has no
+  // majority in reach.
+  bool LacksRoom(catalog::JobId build) const;
+
   OpenBuilds& open_builds();
   // Asks the leader, once, to clear the build's catalog::Job::unanswered.
   void LogAnswer(catalog::JobId build);

@@ -43,6 +43,29 @@ def test_an_out_fails_if_its_indexes_find_no_room(make_set, size, small):
         wait_until(lambda: sorted(shop.list_collection_names()) == ["c", "t"], "the clean-up")
 
 
+@pytest.mark.parametrize("third", ["small", "dead", "roomy"])
+def test_an_out_needs_a_majority_with_room_for_its_own_indexes(make_set, third):
+    """KB1686: the small disks are above the line for jobs."""
+    members = make_set(3, start=False)
+    with contextlib.ExitStack() as disks:
+        for member in members.members[1 : 3 if third == "small" else 2]:
+            disks.enter_context(own_disk(member, 560))
+        shop = members.start().client.shop
+        make_leader(members, members.members[0])
+        shop.t.create_index([("text", 1), ("lines", 1)])
+        shop.t.insert_one({"_id": "old"})
+        shop.c.insert_many({"text": "x" * 1000, "lines": list(range(500))} for _ in range(400))
+        if third == "dead":
+            members.members[2].kill()
+        if third == "roomy":
+            shop.c.aggregate([{"$out": "t"}])
+            assert shop.t.count_documents({}) == 400
+            return
+        with refused(OUT_OF_DISK_SPACE):
+            shop.c.aggregate([{"$out": "t"}], maxTimeMS=100_000)
+        assert list(shop.t.find()) == [{"_id": "old"}]
+
+
 def test_a_merge_forgets_its_old_results_before_it_reads_again(make_set):
     """KB1661: its new snapshot would keep them."""
     members = make_set(1)
