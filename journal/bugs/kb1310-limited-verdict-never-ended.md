@@ -25,3 +25,5 @@ going on. It now gives the throttle outrunning writes first, as `AnOutrunVerdict
 
 **The first expected failure was wrong.** Its new keys sorted before the search's position, and came after the round's snapshot, so the search rightly never met them. It failed with the fix too.
 `test_a_running_verdict_keeps_to_its_limit_after_a_burst_of_inserts` has its limits, with keys that lie ahead and a wait for the next round.
+
+**What stays open.** `tests/known/test_outrun_limit.py` shows it: a build that was limited to 20 documents a second ended after 33 s, with 32,000 documents. At its limit it would never have ended.

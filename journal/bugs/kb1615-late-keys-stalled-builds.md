@@ -13,5 +13,8 @@ had none of the late keys either.
 
 **Cost.** On a tight disk, a build with a few very large keys may wait for another that it would have fitted beside.
 
-**What remains, by reading.** The sample has 17 places. If most of the keys lie between two of them, builds can still stall each other until one is aborted or the disk gets room. To discard one's runs would
-end that, but a job would start over for another's sake, and could at once take the room again. That was not built, and no test shows the case.
+**What remains.** The sample has 17 places. If most of the keys lie between two of them, builds can still stall each other until one is aborted or the disk gets room. To discard one's runs would
+end that, but a job would start over for another's sake, and could at once take the room again. That was not built.
+
+With two builds of 160 MiB whose keys lay after the last place, and about 165 MiB of room, one yielded to the other, but kept its runs, and both stopped. After one was aborted, the other reached its merge.
+`tests/known/test_late_keys.py` shows the stall in a fixed order, and checks that an abort ends it.

@@ -14,3 +14,5 @@ for each former format was considered first, but every later write would have ha
 
 **Limits, by reading.** The mark stays if the member defers writes or holds pieces of a large change at that step, since those documents would not mark the copy again, and a missing mark would lose rows.
 A member of 0.6.0 never removes it, so such an abort beside one leaves marks that differ, as in [KB1690](kb1690-marks-that-differed-under-0-6-0.md).
+`test_members_have_one_order_after_an_abort_in_a_mixed_set` in `tests/known/test_differing_marks.py` shows that case. To keep the mark while such a member is in the set would only move the
+difference to the members that had switched, so it was not tried.

@@ -23,4 +23,5 @@ member could still have applied. So the wait never causes a copy that applying w
 [KB1708](kb1708-turn-and-replay-waited-for-each-other.md)), which could be mended. But a member that waits soon acknowledges nothing, even where its turn would have fitted. One death then stopped
 the set's writes for 12 s ([KB1709](kb1709-a-waiting-member-is-no-spare.md)), which is worse than one member's lost reads.
 
-**Test.** `tests/known/test_buffer_fills_a_turn.py`. To get the member back, add space, or empty it so that it copies another.
+**Test.** `tests/known/test_buffer_fills_a_turn.py`. It has a short log with 10 MiB free, and the default log with 20 MiB free. With the default log and 165 MiB free, which the undone fix had passed,
+the member stayed aside in 6 of 8 runs and served again in 2. So that case can be neither a test nor an expected failure. To get the member back, add space, or empty it so that it copies another.

@@ -35,11 +35,13 @@ of `bounds` only KB1231 (31 right), in one run each. On `c2e3cff2`, the six of `
 - Once, a `run` that was killed during a rename, and then `abort --forget`, left a MongoDB collection under its temporary name.
 - By reading, the mirror's wait for its login compares optimes without their terms.
 - `archive status` and `archive verify` list times that a restore refuses for doubt.
-- Two records on small disks had six errors 239 that nobody explained.
+- Two records on small disks had six errors 239 that nobody explained. Those records are gone. A new one, on disks of 700 MiB, had five that its checker did not excuse. Each came within 4 s of the
+  member's log line that it had ended snapshots for a nearly full disk, which the manual allows and the checker does not know.
 - After a move that 0.6.0 finished, an application that shares the mirror's `root` login can write to MongoDB until a way back starts.
 - Revoking `root` from the mirror's login during a block changes nothing, and the lift gives it back.
 - A MongoDB `$out` of 30,000 documents, repeated without end, kept `finish` from passing or failing for 90 s.
-- A small update with `runAsJob` that a full disk interrupts gets error 11601, and does not search again.
+- A small update with `runAsJob` that a full disk interrupts gets error 11601, and does not search again. That repeats, and is no bug: it is not a job until it has found too much for an
+  atomic write, and it has changed nothing. `test_a_write_that_has_changed_nothing_fails` now has the case.
 - In 270,000 random queries, one `$graphLookup` differed from MongoDB's.
 
 ## Runs of CI that failed

@@ -47,3 +47,9 @@ def test_a_turn_ends_if_every_document_is_replaced_meanwhile(make_set):
     members = make_set(3, flags=["--cache-mb", 64, "--log-retention-mb", 100], start=False)
     # The filler stands for the earlier writes of a long turn.
     replace_all_during_a_turn(members, free_mib=10, times=2, patience=20)
+
+
+@known_bug("KB826", "the buffer of a turn fills the disk, though the others keep the log")
+def test_a_turn_ends_beside_logs_of_the_default_size(make_set):
+    members = make_set(3, flags=["--cache-mb", 64], start=False)
+    replace_all_during_a_turn(members, free_mib=20, times=3, patience=20)

@@ -65,7 +65,15 @@ def delete(collection):
     collection.delete_many(NEVER)
 
 
-@pytest.mark.parametrize("write, code", [(merge, OUT_OF_DISK_SPACE), (delete, INTERRUPTED)])
+def update_that_is_no_job_yet(collection):
+    first = {"$expr": {"$or": [{"$lt": ["$_id", 3]}, NEVER["$expr"]]}}
+    collection.update_many(first, {"$set": {"note": 1}}, **AS_JOB)
+
+
+@pytest.mark.parametrize(
+    "write, code",
+    [(merge, OUT_OF_DISK_SPACE), (delete, INTERRUPTED), (update_that_is_no_job_yet, INTERRUPTED)],
+)
 def test_a_write_that_has_changed_nothing_fails(members, write, code):
     """KB1656, KB1657"""
     shop = members.client.shop
@@ -73,6 +81,7 @@ def test_a_write_that_has_changed_nothing_fails(members, write, code):
         fill_until(shop, running.done)
         assert running.exception().code == code
         assert shop.t.count_documents({}) == 0
+        assert shop.c.count_documents({"note": 1}) == 0
         wait_until(lambda: not refuses_inserts(shop.other), "room")
 
 
