@@ -163,14 +163,19 @@ Contents Folder::Scan(const OnDamage& on_damage) const {
   return {std::move(bases), std::move(slices)};
 }
 
-bool Folder::IsInDoubt(int64_t time_ms, Doubt::Kind kind) const {
-  return std::ranges::any_of(List(root_ / kDoubts), [&](const std::string& name) {
+std::vector<Doubt> Folder::Doubts() const {
+  std::vector<Doubt> doubts;
+  const auto millis = [](uint64_t ms) {
+    return static_cast<int64_t>(std::min<uint64_t>(ms, INT64_MAX));
+  };
+  for (const std::string& name : List(root_ / kDoubts)) {
     const auto numbers = ParseName<3>(name);
-    if (!numbers) return false;
-    const auto [earliest_ms, latest_ms, named_kind] = *numbers;
-    return named_kind == kind && std::cmp_less_equal(earliest_ms, time_ms) &&
-           std::cmp_less_equal(time_ms, latest_ms);
-  });
+    if (!numbers) continue;
+    const auto [earliest_ms, latest_ms, kind] = *numbers;
+    if (kind > Doubt::kFreeze) continue;
+    doubts.push_back({{millis(earliest_ms), millis(latest_ms)}, static_cast<Doubt::Kind>(kind)});
+  }
+  return doubts;
 }
 
 std::string Folder::ReadChecked(const Slice& slice) const {

@@ -22,7 +22,7 @@ class Folder {
   // Reads the manifests and the names of slices. What it cannot use is left out. A manifest that
   // may be whole, and could not be read, is reported with Code::kFileStreamFailed.
   Contents Scan(const OnDamage& on_damage) const;
-  bool IsInDoubt(int64_t time_ms, Doubt::Kind kind) const;
+  std::vector<Doubt> Doubts() const;
   // These throw for a file that is missing, damaged or unreadable.
   void CheckSlice(const Slice& slice) const { ReadChecked(slice); }
   std::vector<raft::Entry> ReadSlice(const Slice& slice) const;

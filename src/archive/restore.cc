@@ -188,7 +188,8 @@ void Restore(const Folder& folder, int64_t time_ms, const fs::path& directory,
   }
 }
 
-Contents Verify(const Folder& folder, const Folder::OnDamage& on_damage, const Progress& progress) {
+Contents Verify(const Folder& folder, DoubtFinder& doubts, const Folder::OnDamage& on_damage,
+                const Progress& progress) {
   const Contents contents = folder.Scan(on_damage);
   std::mutex mutex;
   std::map<uint64_t, Error> failures;  // By the checksum of a slice, or the identity of a file.
@@ -212,8 +213,9 @@ Contents Verify(const Folder& folder, const Folder::OnDamage& on_damage, const P
           [&](const SavedFile& file) { check(file.identity, [&] { folder.ReadFile(file, {}); }); });
   Log log;
   for (const Slice& slice : contents.slices()) log.push_back(&slice);
-  ReadAll(log, "log", progress,
-          [&](const Slice& slice) { check(slice.checksum, [&] { folder.ReadSlice(slice); }); });
+  ReadAll(log, "log", progress, [&](const Slice& slice) {
+    check(slice.checksum, [&] { doubts.Add(slice, folder.ReadSlice(slice)); });
+  });
 
   // What an archiver has pruned meanwhile is not lost, so only what is still listed counts.
   const Contents now = folder.Scan([](const Error&) {});

@@ -1,6 +1,7 @@
 // Reads an archive: to restore a time from it, or to check it. Neither changes the archive.
 #pragma once
 
+#include "archive/doubt_finder.h"
 #include "archive/folder.h"
 
 namespace underway::archive {
@@ -16,7 +17,9 @@ std::string Describe(const std::vector<Range>& ranges);
 void Restore(const Folder& folder, int64_t time_ms, const std::filesystem::path& directory,
              const Progress& progress);
 
-// Reads every file. Returns the contents without what is missing or damaged.
-Contents Verify(const Folder& folder, const Folder::OnDamage& on_damage, const Progress& progress);
+// Reads every file, and gives `doubts` each slice. Returns the contents without what is missing or
+// damaged.
+Contents Verify(const Folder& folder, DoubtFinder& doubts, const Folder::OnDamage& on_damage,
+                const Progress& progress);
 
 }  // namespace underway::archive

@@ -6,7 +6,6 @@
 namespace underway::archive {
 namespace {
 
-constexpr int64_t kTwoTicksMs = 3000;
 constexpr int64_t kOutage = INT64_MAX / 2;  // No setback has this size.
 constexpr int64_t kSkewMs = 500;            // Between right clocks, as at a change of leader.
 // A leader takes this long to believe that the other members' clocks have gone back.
@@ -25,23 +24,18 @@ class Crossings {
         last_(base.point.position),
         clock_ms_(base.time_ms) {}
 
-  void Add(const raft::Entry& entry) {
-    if (entry.kind != raft::EntryKind::kData || entry.position <= last_) return;  // Slices overlap.
-    last_ = entry.position;
-    const std::string_view payload = entry.payload.bytes();
-    const std::optional<Stamp> stamp = effect::StampOf(payload);
-    const bool follows_late = std::exchange(late_, effect::HasLateStamp(payload));
-    if (!stamp) return;
-    if (const auto setback = effect::SetbackOf(payload); setback || !late_) {
-      unconfirmed_ms_ = late_ ? setback : std::nullopt;
-    }
+  void Add(const ClockReading& reading) {
+    if (reading.position <= last_) return;  // Slices overlap.
+    last_ = reading.position;
+    const bool follows_late = std::exchange(late_, reading.late);
+    if (reading.setback_ms || !late_) unconfirmed_ms_ = late_ ? reading.setback_ms : std::nullopt;
     if (late_) return;
-    const int64_t stood_ms = std::exchange(stamp_ms_, stamp->wall_ms);
+    const int64_t stood_ms = std::exchange(stamp_ms_, reading.stamp_ms);
     const int64_t now_ms =
-        effect::SetbackOf(payload).value_or(stood_ms == stamp_ms_ ? clock_ms_ : stamp_ms_);
+        reading.setback_ms.value_or(stood_ms == stamp_ms_ ? clock_ms_ : stamp_ms_);
     const Step step{.ms = now_ms - clock_ms_,
                     .follows_late = follows_late,
-                    .may_be_outage = follows_late || entry.term != term_,
+                    .may_be_outage = follows_late || reading.term != term_,
                     .ends_setback = now_ms >= stood_ms - kTwoTicksMs &&
                                     now_ms - clock_ms_ <= setback_ms_ + kTwoTicksMs};
     if (clock_ms_ < time_ms_ && time_ms_ <= now_ms) Cross(step);
@@ -53,7 +47,7 @@ class Crossings {
     }
     reentered_ |= now_ms < skipped_to_ms_;
     clock_ms_ = now_ms;
-    term_ = entry.term;
+    term_ = reading.term;
   }
 
   // A time that the clock jumped over, and also showed, was when it showed it.
@@ -141,18 +135,40 @@ class Crossings {
   std::vector<Position> shown_, skipped_;
 };
 
+bool IsNoted(const std::vector<Doubt>& notes, int64_t time_ms, Doubt::Kind kind) {
+  return std::ranges::any_of(notes, [&](const Doubt& note) {
+    return note.kind == kind && note.times.earliest_ms <= time_ms &&
+           time_ms <= note.times.latest_ms;
+  });
+}
+
 }  // namespace
+
+SliceSpan LogUntil(SliceSpan log, int64_t time_ms) {
+  const auto last =
+      std::ranges::find_if(log, [&](const Slice* slice) { return slice->time_ms >= time_ms; });
+  return {log.begin(), last == log.end() ? last : last + 1};
+}
 
 std::optional<Position> LastBeforeSetbackTime(const Folder& folder, const Contents& contents,
                                               const Base& base, int64_t time_ms) {
-  if (folder.IsInDoubt(time_ms, Doubt::kPassedTwice)) {
+  std::vector<ClockReading> readings;
+  const ReadClock read = [&](const Slice& slice) {
+    return std::span(readings = ReadingsOf(folder.ReadSlice(slice)));
+  };
+  return LastBeforeSetbackTime(folder.Doubts(), base, contents.LogAfter(base.point), read, time_ms);
+}
+
+std::optional<Position> LastBeforeSetbackTime(const std::vector<Doubt>& notes, const Base& base,
+                                              SliceSpan log, const ReadClock& read,
+                                              int64_t time_ms) {
+  if (IsNoted(notes, time_ms, Doubt::kPassedTwice)) {
     Fail(Code::kInvalidOptions,
          "the archive cannot tell when {} was, since the set's clocks went back past it during an "
          "outage. Try a time from before they were wrong, or after the outage",
          FormatInstant(time_ms));
   }
-  const std::vector<const Slice*> log = contents.LogAfter(base.point);
-  const int64_t passed_ms = contents.LogAfter(base.point, time_ms).back()->time_ms;
+  const int64_t passed_ms = LogUntil(log, time_ms).back()->time_ms;
   std::optional<int64_t>
       stood_ms;  // The stamps' time in the last setback past or near `passed_ms`.
   // Release 0.6.0 noted no setbacks. One shows as a stamp that stands through three slices.
@@ -162,10 +178,9 @@ std::optional<Position> LastBeforeSetbackTime(const Folder& folder, const Conten
     const int64_t stamp_ms = log[i]->time_ms;
     if (stamp_ms < time_ms || stamp_ms != log[i - 1]->time_ms || stamp_ms == stood_ms) continue;
     bool has_exact_stamp = false;
-    for (const raft::Entry& entry : folder.ReadSlice(*log[i])) {
-      if (entry.kind != raft::EntryKind::kData) continue;
-      has_exact_stamp |= !effect::HasLateStamp(entry.payload.bytes());
-      const std::optional<int64_t> setback = effect::SetbackOf(entry.payload.bytes());
+    for (const ClockReading& reading : read(*log[i])) {
+      has_exact_stamp |= !reading.late;
+      const std::optional<int64_t> setback = reading.setback_ms;
       if (setback) explained.insert(stamp_ms);
       if (!setback) continue;
       const bool may_hide_it = *setback < stamp_ms - kSkewMs && *setback < passed_ms + kLookAheadMs;
@@ -176,9 +191,9 @@ std::optional<Position> LastBeforeSetbackTime(const Folder& folder, const Conten
   std::erase_if(unexplained, [](const auto& each) { return each.second < 2; });
   if (!stood_ms && unexplained.empty()) return std::nullopt;
 
-  Crossings crossings(base, time_ms, folder.IsInDoubt(time_ms, Doubt::kFreeze));
-  for (const Slice* slice : contents.LogAfter(base.point, stood_ms ? *stood_ms + 1 : time_ms)) {
-    for (const raft::Entry& entry : folder.ReadSlice(*slice)) crossings.Add(entry);
+  Crossings crossings(base, time_ms, IsNoted(notes, time_ms, Doubt::kFreeze));
+  for (const Slice* slice : LogUntil(log, stood_ms ? *stood_ms + 1 : time_ms)) {
+    for (const ClockReading& reading : read(*slice)) crossings.Add(reading);
   }
   if (!unexplained.empty() && !crossings.was_plainly_shown()) crossings.FailUnknown();
   return crossings.Only();

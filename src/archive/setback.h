@@ -7,14 +7,26 @@
 
 #include <optional>
 
+#include "archive/clock_reading.h"
 #include "archive/folder.h"
 
 namespace underway::archive {
+
+inline constexpr int64_t kTwoTicksMs = 3000;
+
+using SliceSpan = std::span<const Slice* const>;
+
+// Up to the first slice that reaches the time.
+SliceSpan LogUntil(SliceSpan log, int64_t time_ms);
 
 // The last entry before `time_ms`, or nothing if the stamps tell that. Throws if the clock has
 // shown the time twice, or has gone back and not yet come to it.
 std::optional<Position> LastBeforeSetbackTime(const Folder& folder, const Contents& contents,
                                               const Base& base, int64_t time_ms);
+// Likewise, given the archiver's notes and the whole log after `base`.
+std::optional<Position> LastBeforeSetbackTime(const std::vector<Doubt>& notes, const Base& base,
+                                              SliceSpan log, const ReadClock& read,
+                                              int64_t time_ms);
 
 // The ranges of `contents`, up to the time that the set's clock showed last. After a setback, the
 // stamps have gone further.

@@ -66,8 +66,9 @@ struct Inspect : CommonOptions {
     const auto note = [&](const Error& error) { problems.emplace_back(error.what()); };
     const archive::Folder folder(directory);
     ProgressDisplay display;
+    archive::DoubtFinder finder(folder);
     const archive::Contents contents =
-        reads_files ? archive::Verify(folder, note, ShownOn(display)) : folder.Scan(note);
+        reads_files ? archive::Verify(folder, finder, note, ShownOn(display)) : folder.Scan(note);
     std::vector<archive::Range> ranges = contents.Ranges();
     try {
       ranges = archive::RangesSoFar(folder, contents);
@@ -75,21 +76,30 @@ struct Inspect : CommonOptions {
       note(error);
     }
     const std::vector<archive::Range> gaps = contents.Gaps();
-    const bool ok = !ranges.empty() && (!reads_files || (problems.empty() && gaps.empty()));
+    const std::vector<archive::Range> doubts = finder.Find(contents, ranges);
+    const std::vector<archive::Range> restorable = archive::Without(ranges, doubts);
+    const bool ok = !restorable.empty() && (!reads_files || (problems.empty() && gaps.empty()));
 
     bson::Builder result = client::Command("ok", ok);
     if (!ranges.empty()) {
       result.Add("earliest", FormatInstant(ranges.front().earliest_ms));
       result.Add("latest", FormatInstant(ranges.back().latest_ms));
     }
-    result.Add("bases", uint64_t{contents.bases().size()}).OpenArray("gaps");
-    std::string text = fmt::format("The archive restores {}.\n", archive::Describe(ranges));
-    for (const archive::Range& gap : gaps) {
-      const std::string from = FormatInstant(gap.earliest_ms), to = FormatInstant(gap.latest_ms);
-      result.PushOpen().Add("from", from).Add("to", to).Close();
-      text += fmt::format("It cannot restore the times from {} to {}.\n", from, to);
-    }
-    AddStrings(result.Close(), "problems", problems);
+    result.Add("bases", uint64_t{contents.bases().size()});
+    std::string text = fmt::format("The archive restores {}.\n", archive::Describe(restorable));
+    const auto list = [&](std::string_view name, const auto& holes, std::string_view why) {
+      result.OpenArray(name);
+      for (const archive::Range& hole : holes) {
+        const std::string from = FormatInstant(hole.earliest_ms),
+                          to = FormatInstant(hole.latest_ms);
+        result.PushOpen().Add("from", from).Add("to", to).Close();
+        text += fmt::format("It cannot restore the times from {} to {}{}.\n", from, to, why);
+      }
+      result.Close();
+    };
+    list("gaps", gaps, "");
+    list("doubts", doubts, ", since it cannot tell when they were");
+    AddStrings(result, "problems", problems);
     for (const std::string& problem : problems) text += Printable(problem) + "\n";
     Print(result.Finish(), text);
     return ok;

@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from archive_tools import Archive, instant
+from archive_tools import Archive, instant, lists
 from harness import BINARY, underway, wait_until
 from replica_tools import shift_clock
 
@@ -115,8 +115,8 @@ def test_nor_is_a_freeze_that_the_steady_clock_partly_missed(make_set, tmp_path)
     assert "cannot tell when" in archive.refusal(during)
 
 
-def shifted(seconds):
-    later = datetime.datetime.fromisoformat(instant()) + datetime.timedelta(seconds=seconds)
+def shifted(seconds, at=None):
+    later = datetime.datetime.fromisoformat(at or instant()) + datetime.timedelta(seconds=seconds)
     return later.isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
 
@@ -146,6 +146,25 @@ def test_a_jump_that_the_archiver_reads_only_after_an_outage_is_in_doubt(make_se
         archive.process.send_signal(signal.SIGCONT)
         archive.reach()
     assert "cannot tell when" in archive.refusal(during)
+
+
+@pytest.mark.parametrize("command", ["status", "verify"])
+def test_a_time_is_listed_only_if_it_is_restored(make_set, tmp_path, command):
+    """KB1785"""
+    members, member = one_member_with_a_clock(make_set)
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        shown = show_a_false_time(members, archive, 4)
+        shift_clock(member, 0)
+        members.client.shop.other.insert_one({})
+        wait_until(lambda: shown < archive.reach(), "that time again")
+    status = archive.status(command)
+    times = {shown, status["earliest"], status["latest"]}
+    for doubt in status["doubts"]:
+        times |= {shifted(-0.001, doubt["from"]), *doubt.values(), shifted(0.001, doubt["to"])}
+    for number, at in enumerate(sorted(times)):
+        target = tmp_path / f"restored{number}"
+        result = underway("restore", archive.path, "--dir", target, "--at", at, check=False)
+        assert lists(status, at) == (result.returncode == 0), (at, status, result.stderr)
 
 
 def test_a_time_that_only_a_fast_clock_has_shown_is_out_of_range(make_set, tmp_path):

@@ -5,7 +5,7 @@ import random
 import time
 
 import pytest
-from archive_tools import Archive, instant
+from archive_tools import Archive, instant, lists
 from harness import underway, wait_until
 from job_tools import make_leader
 from replica_tools import shift_clock
@@ -13,6 +13,8 @@ from stream_tools import take
 
 HOUR = 3600
 STEPS = 6
+NO_MAJORITY = "the set could not tell the time around {}, since it could not compare a majority's"
+SETBACK = "the archive cannot tell when {} was, since the set's clocks went back past it"
 
 
 @pytest.mark.timed
@@ -38,14 +40,14 @@ def test_no_step_of_the_clocks_gives_a_wrong_answer(make_set, tmp_path, seed):
             moments[instant()] = len(stamps)
             write()
 
-    def count_right_restores(times):
+    def count_right_restores(times, reasons):
         restored = 0
         for at in times:
             copy = make_set(1, start=False, name="restored")
             target = copy.members[0].dir
             result = underway("restore", archive.path, "--dir", target, "--at", at, check=False)
             if result.returncode != 0:
-                assert "tell" in result.stderr
+                assert any(each.format(at) in result.stderr for each in reasons), result.stderr
                 continue
             assert copy.start().client.shop.notes.count_documents({}) == moments[at], at
             copy.kill_all()
@@ -59,7 +61,7 @@ def test_no_step_of_the_clocks_gives_a_wrong_answer(make_set, tmp_path, seed):
             everywhere = step >= STEPS // 2
             if step == STEPS // 2:
                 archive.reach()
-                assert count_right_restores(list(moments)[::2]) > 0
+                assert count_right_restores(list(moments)[::2], [NO_MAJORITY, SETBACK]) > 0
             wrong = members.members if everywhere else [draw.choice(members.members)]
             shift = (-1) ** (step + seed) * draw.choice([3, 9, HOUR] if everywhere else [24 * HOUR])
             for member in wrong:
@@ -82,4 +84,8 @@ def test_no_step_of_the_clocks_gives_a_wrong_answer(make_set, tmp_path, seed):
             events = take(stream, len(stamps) - first)
         assert [each["documentKey"]["_id"] for each in events] == list(range(first, len(stamps)))
 
-    count_right_restores(list(moments)[1::2])
+    verified = archive.status("verify")
+    times = list(moments)[1::2]
+    listed = [at for at in times if lists(verified, at)]
+    assert count_right_restores(listed, []) == len(listed)
+    assert count_right_restores(set(times) - set(listed), [NO_MAJORITY, SETBACK]) == 0

@@ -16,6 +16,13 @@ def instant():
     return now.isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
 
+def lists(status, at):
+    """Whether a result of `status` or `verify` gives that time as restorable."""
+    holes = status["gaps"] + status["doubts"]
+    in_hole = any(hole["from"] <= at <= hole["to"] for hole in holes)
+    return status.get("earliest", "") <= at <= status.get("latest", "") and not in_hole
+
+
 class Archive:
     """As a context, it runs the archiver."""
 
@@ -82,4 +89,6 @@ class Archive:
         result = underway("restore", self.path, "--dir", target, "--at", at, check=False)
         assert result.returncode == 1
         assert not any(target.glob("*"))
+        if "cannot tell when" in result.stderr:
+            assert not lists(self.status("verify"), at)
         return result.stderr
