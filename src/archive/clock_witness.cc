@@ -40,13 +40,14 @@ std::optional<ClockWitness::Step> ClockWitness::StepTo(const raft::Entry& entry)
 std::vector<Doubt> ClockWitness::Watch(const Batch& batch) {
   std::vector<Doubt> doubts;
   std::vector<Step> outages;
-  bool has_time = false;
+  bool has_time = false, is_broken = false;
   for (const raft::Entry& entry : batch.entries) {
     const std::optional<Step> step = StepTo(entry);
     if (!step) continue;
     has_time = true;
     const int64_t step_ms = step->to_ms - step->from_ms;
     const int64_t offset_ms = step->to_ms - batch.answered_ms;
+    is_broken |= step->may_be_outage || step_ms < 0 || step_ms > kLongestStepMs;
     if (step_ms > 2 * kToleranceMs) leap_ = *step;
     if (step->may_be_outage) {
       outages.push_back(*step);
@@ -63,6 +64,7 @@ std::vector<Doubt> ClockWitness::Watch(const Batch& batch) {
 
   const int64_t set_ms = batch.set_ms.value_or(clock_ms_);
   Measure(batch, set_ms);
+  fall_.is_logged |= fall_.ms != 0 && is_broken;
   for (const Step& outage : outages) {
     // The first step has no beginning, and one that ends in the future came before the fall.
     if (outage.from_ms == 0 || outage.to_ms > set_ms + kToleranceMs) continue;
@@ -86,19 +88,25 @@ std::vector<Doubt> ClockWitness::Watch(const Batch& batch) {
                             batch.answered_ms + kProvisionalMs});
   }
   Settle(batch.answered_ms, doubts);
-  // A stamp that is still in the future is from before the fall.
-  const bool has_passed =
-      clock_ms_ >= fall_.to_ms - kToleranceMs && clock_ms_ <= set_ms + kToleranceMs;
-  if (is_current && has_passed && !stands_) fall_ = {};
+  if (is_current && !stands_ && HasPassedFall(batch, set_ms)) fall_ = {};
   return doubts;
+}
+
+bool ClockWitness::HasPassedFall(const Batch& batch, int64_t set_ms) const {
+  // A stamp that is still in the future is from before the fall.
+  if (clock_ms_ < fall_.to_ms - kToleranceMs || clock_ms_ > set_ms + kToleranceMs) return false;
+  // So may be one that looks current, if a pause was as long as the fall. That cannot be so if the
+  // fall is undone. Without the set's time, it is this very stamp that shows the fall.
+  return fall_.is_logged || clock_ms_ > fall_.to_ms + kStaleMs || !batch.set_ms ||
+         offset_ms_ >= fall_.from_offset_ms - kToleranceMs;
 }
 
 void ClockWitness::Measure(const Batch& batch, int64_t set_ms) {
   const int64_t most_ms = set_ms - batch.asked_ms;
   const int64_t from_ms = fall_.ms != 0 ? std::max(fall_.from_offset_ms, *offset_ms_) : *offset_ms_;
   if (const int64_t ms = from_ms - most_ms; ms > std::max(kToleranceMs, fall_.ms)) {
-    fall_ = {ms, from_ms, set_ms,
-             std::abs(set_ms - batch.wall_ms) < std::min(kToleranceMs, ms / 4)};
+    fall_ = {ms, from_ms, set_ms, std::abs(set_ms - batch.wall_ms) < std::min(kToleranceMs, ms / 4),
+             fall_.is_logged};
   }
   offset_ms_ = std::min(*offset_ms_, most_ms);
   std::erase_if(provisional_,

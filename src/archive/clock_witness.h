@@ -30,6 +30,7 @@ class ClockWitness {
     int64_t from_offset_ms = 0;
     int64_t to_ms = 0;
     bool was_correction = false;  // It ended at the time of the archiver's wall clock.
+    bool is_logged = false;       // The log has had an outage, a setback or a leap since.
   };
 
   struct Provisional {
@@ -44,6 +45,8 @@ class ClockWitness {
   void Measure(const Batch& batch, int64_t set_ms);
   // Once a fall is undone, it refutes its doubts or adds the times until then.
   void Settle(int64_t steady_ms, std::vector<Doubt>& doubts);
+  // Whether the log has come past the fall, so that no later outage is to blame for it.
+  bool HasPassedFall(const Batch& batch, int64_t set_ms) const;
   // Nothing for an entry without an exact time.
   std::optional<Step> StepTo(const raft::Entry& entry);
 

@@ -3,11 +3,12 @@
 import datetime
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from archive_tools import Archive, instant, lists
 from harness import BINARY, underway, wait_until
-from replica_tools import shift_clock
+from replica_tools import preload, shift_clock
 
 
 def notes(members):
@@ -222,6 +223,43 @@ def test_clocks_that_are_put_right_in_a_long_outage_leave_only_their_error_in_do
 
 
 @pytest.mark.timed
+def test_a_setback_as_long_as_its_pause_is_not_hidden_by_the_last_write_before(make_set, tmp_path):
+    """KB1727"""
+    members = make_set(1, start=False)
+    [member] = members.members
+    preload(member, "slow_majority")
+    slow_syncs = member.env["LD_PRELOAD"]
+    shift_clock(member, 6)
+    member.env |= {
+        "FAULTS": str(tmp_path),
+        "LD_PRELOAD": f"{slow_syncs} {member.env['LD_PRELOAD']}",
+    }
+    shop = members.start().client.shop
+    with Archive(tmp_path / "archive", members.uri) as archive, ThreadPoolExecutor() as pool:
+        shop.notes.insert_one({})
+        ready = shifted(7)
+        wait_until(lambda: archive.status()["latest"] > ready, "the archive")
+        archive.process.send_signal(signal.SIGSTOP)
+        try:
+            during = shifted(5.5)  # The fast clock has shown it, and it comes in the pause.
+            shop.notes.insert_one({})
+            (tmp_path / "slow").touch()  # What follows the pause then comes in a later batch.
+            pool.submit(shop.other.insert_one, {})
+            time.sleep(0.1)
+            member.pause()
+            shift_clock(member, 0)
+            time.sleep(6)
+            member.resume()
+        finally:
+            archive.process.send_signal(signal.SIGCONT)
+        shop.other.insert_one({})
+        (tmp_path / "slow").unlink()
+        end = shifted(2)
+        wait_until(lambda: archive.reach() > end, "the stamps to move again")
+    assert "cannot tell when" in archive.refusal(during)
+
+
+@pytest.mark.timed
 def test_an_outage_of_clocks_that_stay_ahead_leaves_no_doubt(make_set, tmp_path):
     members, member = one_member_with_a_clock(make_set)
     shift_clock(member, 3600)
@@ -268,6 +306,37 @@ def test_an_archive_claims_no_time_that_has_not_come(make_set, tmp_path):
         return members.client.admin.command("listJobs").get("archiveAgeSeconds")
 
     wait_until(lambda: age() != 0, "an age that rises, or none")
+
+
+def one_old_member_with_a_clock(make_set, release_0_6_0):
+    members = make_set(1, start=False)
+    [member] = members.members
+    member.binary = release_0_6_0
+    shift_clock(member, 0)
+    wait_until(lambda: members.start().client.shop.c.watch().close() is None, "set version 7")
+    return members, member
+
+
+@pytest.mark.timed
+def test_a_jump_of_0_6_0_that_is_read_only_after_an_outage_is_in_doubt(
+    make_set, tmp_path, release_0_6_0
+):
+    """The archiver sees the same as in KB1731, where no clock is wrong."""
+    members, member = one_old_member_with_a_clock(make_set, release_0_6_0)
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        archive.process.send_signal(signal.SIGSTOP)
+        try:
+            shift_clock(member, 8)
+            members.client.shop.notes.insert_one({"_id": 1})
+            during = shifted(6)
+            member.stop()
+            shift_clock(member, 0)
+            time.sleep(9)
+            members.start().client.shop.other.insert_one({})
+        finally:
+            archive.process.send_signal(signal.SIGCONT)
+        archive.reach()
+    assert "cannot tell when" in archive.refusal(during)
 
 
 def test_a_setback_under_0_6_0_is_still_refused_after_the_upgrade(

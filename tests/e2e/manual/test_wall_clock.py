@@ -24,6 +24,7 @@ MAY_READ = {
         "command/topology.cc",
     },
     "compares it with the kernel's stamp of a packet": {"wire/arrival.cc"},
+    # ClockWitnessTest.TheArchiversWallClockNeitherRaisesNorNarrowsADoubt checks that reason.
     "can only keep or widen a doubt of the set's clock by it": {"archive/source.cc"},
     "is a tool, which has no set's clock, and shows an age": {
         "bench/run.cc",

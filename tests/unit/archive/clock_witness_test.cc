@@ -12,7 +12,7 @@ class ClockWitnessTest : public testing::Test {
  protected:
   ClockWitnessTest() { Read(0, 100'000, /*has_entry=*/true); }
 
-  // An entry is of a new term, and was stamped just now unless `stamp_ms` is given.
+  // An entry was stamped just now unless `stamp_ms` is given.
   std::vector<Doubt> Read(int64_t steady_ms, int64_t set_ms, bool has_entry,
                           std::optional<int64_t> stamp_ms = {}) {
     Batch batch;
@@ -23,19 +23,21 @@ class ClockWitnessTest : public testing::Test {
       std::string payload = effect::Encode({.body = effect::Tick{}});
       effect::AddStamp(payload, {.wall_ms = stamp_ms.value_or(set_ms)});
       raft::Entry& entry = batch.entries.emplace_back();
-      entry.term = Term(++entries_);
-      entry.position = Position(entries_);
+      entry.term = Term(terms_ += elects_ ? 1 : 0);
+      entry.position = Position(++entries_);
       entry.payload = raft::Payload(payload);
     }
     return witness_.Watch(batch);
   }
 
   bool tells_time_ = true;
+  bool elects_ = true;          // Each entry is of a new term.
   int64_t wall_offset_ms_ = 0;  // The archiver's own.
   ClockWitness witness_;
 
  private:
   uint64_t entries_ = 0;
+  uint64_t terms_ = 0;
 };
 
 TEST_F(ClockWitnessTest, ASetbackDuringAnOutagePutsTheTimesBeforeItInDoubt) {
@@ -80,6 +82,36 @@ TEST_F(ClockWitnessTest, ClocksThatReturnBehindTheArchiversPutTheOutageInDoubtAt
 TEST_F(ClockWitnessTest, AnEntryFromBeforeTheFallDoesNotPassIt) {
   Read(6000, 96'000, /*has_entry=*/true, 100'005);
   EXPECT_EQ(Read(6100, 96'100, /*has_entry=*/true).size(), 1);
+}
+
+TEST_F(ClockWitnessTest, NorDoesOneThatLooksCurrentSinceThePauseWasAsLongAsTheFall) {
+  elects_ = false;
+  Read(6000, 100'000, /*has_entry=*/true, 100'005);
+  elects_ = true;
+  EXPECT_EQ(Read(6100, 100'100, /*has_entry=*/true).size(), 1);
+}
+
+TEST_F(ClockWitnessTest, AStaleTimeOfAPausedMemberIsNotBlamedOnTheNextOutage) {
+  elects_ = false;
+  Read(3000, 100'100, /*has_entry=*/true);
+  Read(3100, 103'100, /*has_entry=*/true);
+  elects_ = true;
+  EXPECT_TRUE(Read(9000, 109'000, /*has_entry=*/true, 105'000).empty());
+}
+
+// tests/e2e/manual/test_wall_clock.py lets the archiver read its wall clock for this reason.
+TEST_F(ClockWitnessTest, TheArchiversWallClockNeitherRaisesNorNarrowsADoubt) {
+  for (const int64_t offset_ms : {-3'600'000, 0, 92'000, 98'000, 100'000, 103'000, 3'600'000}) {
+    wall_offset_ms_ = offset_ms;
+    witness_ = {};
+    Read(-20'000, 80'000, /*has_entry=*/true);
+    EXPECT_TRUE(Read(0, 100'000, /*has_entry=*/true).empty()) << offset_ms;
+    const std::vector<Doubt> doubts = Read(20'000, 112'000, /*has_entry=*/true);
+    ASSERT_FALSE(doubts.empty()) << offset_ms;
+    EXPECT_EQ(doubts[0].times, (Range{92'001, 100'000})) << offset_ms;
+    Read(22'000, 122'000, /*has_entry=*/true);
+    EXPECT_TRUE(witness_.TakeRefuted().empty()) << offset_ms;
+  }
 }
 
 TEST_F(ClockWitnessTest, StampsThatStandAfterAnOutageShowTheWholeSetbackOnceTheyGoOn) {
