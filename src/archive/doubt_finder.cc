@@ -88,11 +88,11 @@ void DoubtFinder::ReadIrregular(const Branch& branch) {
     return log[i]->time_ms - (i == 0 ? branch.base->time_ms : log[i - 1]->time_ms);
   };
   bool clock_stood = false;
-  for (size_t i = 1; i < log.size(); ++i) {
+  for (size_t i = 0; i < log.size(); ++i) {
     if (step_ms(i) != 0) continue;
     read_around(i);
-    clock_stood |= std::ranges::any_of(ReadingsIn(*log[i]), [](const ClockReading& each) {
-      return each.setback_ms || !each.late;
+    clock_stood |= std::ranges::any_of(ReadingsIn(*log[i]), [&](const ClockReading& each) {
+      return each.setback_ms || (!each.late && i > 0);
     });
   }
   for (size_t i = 0; i < log.size(); ++i) {

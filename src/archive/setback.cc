@@ -14,6 +14,13 @@ constexpr int64_t kLongestOutageMs = int64_t{365} * 86'400'000;
 // A setback that ends this long after a time is not examined for it.
 constexpr int64_t kLookAheadMs = 3'600'000;
 
+[[noreturn]] void FailForSetback(int64_t time_ms, int64_t until_ms) {
+  Fail(Code::kInvalidOptions,
+       "the archive cannot tell when {} was, since the set's clocks went back past it. Try a time "
+       "from before they were wrong, or after {}",
+       FormatInstant(time_ms), FormatInstant(until_ms));
+}
+
 // The places where the set's clock passed one time. Any stretch of the log may be the one whose
 // clock was right, so a place is certain only if no other stretch or outage can hold that time.
 class Crossings {
@@ -68,13 +75,7 @@ class Crossings {
   // Whether the clock showed the time, and had not jumped ahead before.
   bool was_plainly_shown() const { return !shown_.empty() && !shown_after_jump_; }
 
-  [[noreturn]] void FailUnknown() const {
-    Fail(
-        Code::kInvalidOptions,
-        "the archive cannot tell when {} was, since the set's clocks went back past it. Try a time "
-        "from before they were wrong, or after {}",
-        FormatInstant(time_ms_), FormatInstant(stamp_ms_));
-  }
+  [[noreturn]] void FailUnknown() const { FailForSetback(time_ms_, stamp_ms_); }
 
  private:
   // Of the clock, from one entry with an exact time to the next.
@@ -135,6 +136,28 @@ class Crossings {
   std::vector<Position> shown_, skipped_;
 };
 
+// A clock that has gone back, and then leaps over the stamps that stood, may have been slow. A time
+// in that leap may then lie anywhere since it went back. `log` ends with the slice that reaches it.
+void RequireNoLeapFromSetback(const Base& base, SliceSpan log, const ReadClock& read,
+                              int64_t time_ms) {
+  if (log.size() < 2) return;
+  const int64_t stood_ms = log[log.size() - 2]->time_ms;
+  std::optional<ClockReading> before;
+  for (size_t i = log.size() - 1; i-- > 0 && !before;) {
+    if ((i == 0 ? base.time_ms : log[i - 1]->time_ms) != stood_ms) return;
+    for (const ClockReading& reading : read(*log[i])) {
+      if (!reading.late) before = reading;
+    }
+  }
+  if (!before || before->clock_ms() >= stood_ms - 2 * kSkewMs) return;
+  for (const ClockReading& after : read(*log.back())) {
+    if (after.late || after.stamp_ms <= stood_ms) continue;
+    const bool leaps = after.stamp_ms - before->clock_ms() > kTwoTicksMs;
+    if (leaps && after.stamp_ms >= time_ms) FailForSetback(time_ms, after.stamp_ms);
+    return;
+  }
+}
+
 bool IsNoted(const std::vector<Doubt>& notes, int64_t time_ms, Doubt::Kind kind) {
   return std::ranges::any_of(notes, [&](const Doubt& note) {
     return note.kind == kind && note.times.earliest_ms <= time_ms &&
@@ -168,7 +191,9 @@ std::optional<Position> LastBeforeSetbackTime(const std::vector<Doubt>& notes, c
          "outage. Try a time from before they were wrong, or after the outage",
          FormatInstant(time_ms));
   }
-  const int64_t passed_ms = LogUntil(log, time_ms).back()->time_ms;
+  const SliceSpan until_time = LogUntil(log, time_ms);
+  RequireNoLeapFromSetback(base, until_time, read, time_ms);
+  const int64_t passed_ms = until_time.back()->time_ms;
   std::optional<int64_t>
       stood_ms;  // The stamps' time in the last setback past or near `passed_ms`.
   // Release 0.6.0 noted no setbacks. One shows as a stamp that stands through three slices.

@@ -39,8 +39,9 @@ def test_a_restore_into_an_outage_that_the_archiver_read_late_has_no_later_write
         archive.process.send_signal(signal.SIGSTOP)
         try:
             member.stop()
+            time.sleep(12)
             during = instant()
-            shift_clock(member, -3600)
+            shift_clock(member, -11)  # By less than the outage lasts, so the log shows no setback.
             members.start().client.shop.notes.insert_one({"_id": "after the outage"})
             shift_clock(member, 0)
             members.client.shop.other.insert_one({})

@@ -56,8 +56,9 @@ def test_a_restore_into_an_outage_that_ended_on_a_slow_clock_has_no_later_write(
     with Archive(tmp_path / "archive", members.uri) as archive:
         archive.kill()
         member.stop()
+        time.sleep(12)
         during = instant()
-        shift_clock(member, -3600)
+        shift_clock(member, -11)  # By less than the outage lasts, so the log shows no setback.
         members.start().client.shop.notes.insert_one({"_id": "after the outage"})
         shift_clock(member, 0)
         members.client.shop.other.insert_one({})

@@ -308,6 +308,30 @@ def test_an_archive_claims_no_time_that_has_not_come(make_set, tmp_path):
     wait_until(lambda: age() != 0, "an age that rises, or none")
 
 
+@pytest.mark.parametrize("away", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_an_outage_that_ended_on_a_far_slower_clock_is_in_doubt(make_set, tmp_path, away):
+    """KB1703 and KB1730"""
+    members, member = one_member_with_a_clock(make_set)
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        archive.process.send_signal(away)
+        try:
+            member.stop()
+            during = instant()
+            shift_clock(member, -3600)
+            members.start().client.shop.notes.insert_one({"_id": "after the outage"})
+            shift_clock(member, 0)
+            members.client.shop.other.insert_one({})
+            after = instant()
+        finally:
+            archive.process.send_signal(signal.SIGCONT)
+        if away == signal.SIGKILL:
+            archive.process.wait()
+            archive.start()
+        archive.reach()
+    assert "cannot tell when" in archive.refusal(during)
+    assert notes(archive.restore(make_set, after)) == ["after the outage"]
+
+
 def one_old_member_with_a_clock(make_set, release_0_6_0):
     members = make_set(1, start=False)
     [member] = members.members

@@ -52,5 +52,22 @@ TEST_F(SetbackTest, ASetbackUnderLateStampsStillUndoesAJump) {
   EXPECT_EQ(LastBefore(125'500), Position(26));
 }
 
+TEST_F(SetbackTest, ATimeThatASlowClockLeaptOverIsRefused) {
+  Log(110'000, 50'000);
+  Log(110'000, 51'000, /*late=*/true);
+  Log(118'000);
+  Log(119'000);
+  EXPECT_THROW(LastBefore(110'001), Error);
+  EXPECT_THROW(LastBefore(118'000), Error);
+  EXPECT_NO_THROW(LastBefore(118'001));
+}
+
+TEST_F(SetbackTest, AnOutageJustAfterTheSkewOfANewLeaderIsRestored) {
+  Log(110'000, 109'600);
+  Log(110'000, 100'000, /*late=*/true);
+  Log(130'000);
+  EXPECT_NO_THROW(LastBefore(120'000));
+}
+
 }  // namespace
 }  // namespace underway::archive
