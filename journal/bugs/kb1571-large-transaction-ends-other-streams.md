@@ -18,3 +18,6 @@ old. A record in the store lost, since it is a new format, and would differ betw
 
 **Not covered.** The hold ends after two minutes, and at the log's limit, 256 MiB above `--log-retention-mb`. Past the limit no fix exists, since that is the size that the operator allowed. The stream says that its history
 is gone, as P10 allows. `tests/known/test_old_events.py` keeps the case.
+
+**Holding past the two minutes** was weighed by reading, and not tried. To keep those entries for as long as the commit is kept, a member must know after a restart which commits name older entries, and so read its whole log or
+store a new record. It would also keep up to 256 MiB more than the operator asked for, and still fail past that. `test_nor_does_one_that_is_open_across_the_commit` shows that limit.

@@ -16,3 +16,6 @@ as fast again within the hour, it withdraws a true doubt. It sees the same in bo
 **Tests.** `ClockWitnessTest.ClocksThatMakeUpTheTimeRefuteTheDoubt` and `ClocksThatWerePutRightAndGoWrongAgainRefuteNothing`.
 
 **Undone.** That limit was a wrong restore ([KB1726](kb1726-a-true-doubt-was-deleted.md)), so only a late read withdraws a doubt now, and this bug is open again. `tests/known/test_doubted_outages.py` keeps it, in place of the first test above.
+
+**Why no fix exists.** Clocks that lose time in an outage and are then stepped forward give the archiver the same readings as fast clocks that are put right in it and go ahead again. Only its wall clock differs, and that need not be right.
+The second case must be refused. `archive status` now lists the times in doubt ([KB1785](kb1785-status-listed-times-in-doubt.md)).

@@ -8,6 +8,6 @@
 
 **Fix.** A setback that follows late stamps may be 3 s smaller still, or a tenth of its size if that is less. The tenth keeps a small correction from passing for the end of a short freeze.
 
-**Limit.** `status` and `verify` still do not leave out the times that a restore rightly refuses after a setback.
+**Limit.** `status` and `verify` did not leave out the times that a restore rightly refuses after a setback, until [KB1785](kb1785-status-listed-times-in-doubt.md).
 
 **Test.** `SetbackTest.ASetbackUnderLateStampsStillUndoesAJump`.

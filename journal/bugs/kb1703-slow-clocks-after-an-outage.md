@@ -18,3 +18,11 @@
 that election had 22 or 23 later writes. The archiver had noted no doubt for it. The cause was not traced.
 
 **Later.** [KB1725](kb1725-slow-clocks-put-right-in-steps.md) and [KB1730](kb1730-an-outage-doubted-too-late.md) narrowed the limits.
+
+**Without an archiver.** Clocks that return slow by more than the outage lasted do leave a trace: the log has a setback, and then a leap over the stamps that stood. The restore never looked at a setback that ended
+before its time. It now refuses the times in such a leap, if the clock was over a second behind the stamps. `test_an_outage_that_ended_on_a_far_slower_clock_is_in_doubt` failed before. The cost is that an outage is refused too
+if it begins while a corrected fast clock has not yet come to its old stamps, and ends after them.
+
+**Why the rest has no fix.** Take an outage of 12 s from which clocks return 11 s slow, and are put right after a write. Take an outage of 1 s with right clocks, then that write, and then a freeze of 11 s that stops the steady
+clock too. Their logs are equal, and a time 6 s in is before the write in one and after it in the other. Refusing every step of the clock would not be enough, since the slow clocks may be slewed, or put right in a second outage. That log
+equals one of two plain outages. The expected failure now has clocks that are 11 s slow, in place of an hour.

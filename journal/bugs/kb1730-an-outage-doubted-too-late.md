@@ -12,4 +12,7 @@
 
 **Still open.** An archiver that is paused until the clocks are right sees no fall. One whose clock is slow with the members' sees a true correction, and doubting those would refuse the times after each of them.
 
+**Narrowed.** Clocks that return slow by over a second more than the outage lasted, and are stepped, now show in the log itself ([KB1703](kb1703-slow-clocks-after-an-outage.md)). For the rest, an archiver that is paused throughout has
+only the log, so that entry's proof holds. One whose clock is slow with the members' has the same readings as one whose clock was fast with theirs and was put right.
+
 **Tests.** `ClockWitnessTest.ClocksThatReturnBehindTheArchiversPutTheOutageInDoubtAtOnce`. `tests/known/test_doubted_outages.py` keeps the paused archiver.

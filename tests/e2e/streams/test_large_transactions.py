@@ -4,8 +4,9 @@ import os
 import time
 
 import pytest
-from harness import wait_until
+from harness import BINARY, wait_until
 from job_tools import make_leader
+from pymongo.errors import OperationFailure
 from replica_tools import SHORT_RETENTION, segments, shift_clock, write_padding
 from stream_tools import RandomWrites, contents, replay, take, take_through
 
@@ -108,10 +109,11 @@ def commit_and_lose_early_entries(make_set, watched):
     return members.client.shop, token
 
 
-def test_the_log_is_held_through_a_restart(make_set):
+@pytest.mark.parametrize("end", ["stop", "kill"])  # After a stop, it replays nothing.
+def test_the_log_is_held_through_a_restart(make_set, end):
     """KB1571"""
     members, _, token = commit_late(make_set, "scans")
-    members.members[0].stop()  # So it replays nothing.
+    getattr(members.members[0], end)()
     members.start()
     time.sleep(1)  # The log would be trimmed five times a second.
     assert members.client.shop.scans.watch(resume_after=token).next()["ns"]["coll"] == "scans"
@@ -122,6 +124,33 @@ def test_a_stream_of_another_collection_does_not_need_its_early_entries(make_set
     shop.invoices.insert_one({"_id": "after"})
     with shop.invoices.watch(resume_after=token) as stream:
         assert stream.next()["documentKey"] == {"_id": "after"}
+
+
+@pytest.mark.timed
+@pytest.mark.skipif("san/" in BINARY, reason="its size can outlast a transaction under a sanitizer")
+def test_nor_does_one_that_is_open_across_the_commit(make_set):
+    """The padding outruns the log's hold of 256 MiB, within the transaction's minute."""
+    members = make_set(1, SHORT_RETENTION)
+    [member] = members.members
+    shop = members.client.shop
+    shop.scans.insert_one({"_id": 1})
+    with members.client.start_session() as session:
+        session.start_transaction()
+        rewrite(shop.scans, session)
+        early = segments(member)[-1]
+
+        def trimmed():
+            shop.padding.replace_one({"_id": 0}, {"bytes": os.urandom(8 << 20)}, upsert=True)
+            return segments(member)[0] > early
+
+        wait_until(trimmed, "the log to be trimmed", interval=0)
+        with shop.invoices.watch() as stream, shop.scans.watch() as needs_them:
+            session.commit_transaction()
+            shop.invoices.insert_one({"_id": "after"})
+            assert stream.next()["documentKey"] == {"_id": "after"}
+            with pytest.raises(OperationFailure) as error:
+                needs_them.next()
+    assert error.value.code == 286
 
 
 def test_beside_a_member_of_0_6_0_it_gives_what_became_of_each_document(make_set, release_0_6_0):
