@@ -10,11 +10,11 @@ SCRAM-SHA-1 credential, which only MongoDB makes.
 **A dump of one database** lists only that database's custom roles, and does not say where it came from. So at first a MongoDB user with only SCRAM-SHA-256,
 and a custom role `admin@admin`, still got Underway's role. Salts and iteration counts are the same in both systems, so they tell nothing.
 
-Now a dump marks each user that has a role of Underway's own, with `underwayRoles`. An unmarked user with such a role on another database is refused if its
+Now a dump marks each user that has a role of Underway's own, with `underwayRoles`, which lists those roles ([KB1753](kb1753-a-mark-that-outlived-a-move.md)). An unmarked user with such a role on another database is refused if its
 `userId` is missing or a UUID of version 4, as MongoDB's always is. Earlier releases drew all bits of the id at random, so their dumps still restore, but for one in
 64 of these users. That is a refusal, never a wider right. New ids are of version 4, so that a user who moves to MongoDB is judged as MongoDB's.
 
-A user whose id an earlier release made is dumped with `underwayRoles: false` if it has no such role. MongoDB keeps that field, so the user is judged as MongoDB's when it comes back.
+A user whose id an earlier release made is dumped with an empty `underwayRoles` if it has no such role. MongoDB keeps that field, so the user is judged as MongoDB's when it comes back.
 `test_a_user_of_0_6_0_that_a_dump_moved_to_mongodb_is_judged_as_mongodbs` shows that.
 
 **A user that an earlier release's dump moved to MongoDB** keeps its id there, and so still passed. With the real tools, both a dump of its database and a whole dump without the roles made it an administrator. Two rules now refuse those:

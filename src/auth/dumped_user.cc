@@ -60,14 +60,17 @@ bool IsOfMongoDb(bson::View dumped) {
   return credentials.is(bson::Type::kDocument) && !credentials.AsView()["SCRAM-SHA-1"].missing();
 }
 
-bool MayBeOfEarlierRelease(bson::View dumped) {
-  return dumped[kOwnRolesField].missing() && !IsOfMongoDb(dumped);
+bool IsMarkedAsOwn(bson::View dumped, const Role& role) {
+  return std::ranges::any_of(ArrayOf(dumped, kOwnRolesField), [&](const bson::Element& element) {
+    const bson::View marked = ToDocument(element);
+    return ToString(Field(marked, "role")) == role.name &&
+           ToString(Field(marked, "db")) == role.database;
+  });
 }
 
-bool MayBeOfMongoDb(bson::View dumped) {
-  if (!dumped[kOwnRolesField].missing()) return !IsTruthy(dumped[kOwnRolesField]);
+bool LooksLikeEarlierRelease(bson::View dumped) {
   const std::string id(bson::Optional(dumped, "userId", bson::ToBinary).value_or(""));
-  return !MayBeOfEarlierRelease(dumped) || id.size() != kIdBytes || id == AsVersion4(id);
+  return dumped[kOwnRolesField].missing() && id.size() == kIdBytes && id != AsVersion4(id);
 }
 
 bool IsInMongoDb(const Role& role) {
@@ -98,7 +101,12 @@ bson::Document Dump(const User& user) {
   // The id of an earlier release would pass for a proof of that, even after a move to MongoDB.
   const bool has_own_roles = !std::ranges::all_of(user.roles, IsInMongoDb);
   if (has_own_roles || (user.uuid.size() == kIdBytes && user.uuid != AsVersion4(user.uuid))) {
-    out.Add(kOwnRolesField, has_own_roles);
+    out.OpenArray(kOwnRolesField);
+    for (const Role& role : user.roles) {
+      if (!IsInMongoDb(role))
+        out.PushOpen().Add("role", role.name).Add("db", role.database).Close();
+    }
+    out.Close();
   }
   // Inactive roles stay apart from the others, or a copy in MongoDB would have more rights.
   for (const bson::Element& field : user.extras.view()) out.Add(field);

@@ -12,7 +12,8 @@ inline constexpr size_t kMaxUsers = 1'000;  // That a set takes.
 bool IsInMongoDb(const Role& role);
 void RefuseCustomRoles(const User& of_mongodb);
 
-// In a dumped user, it says whether roles which MongoDB lacks are Underway's, and not custom ones.
+// In a dumped user, it lists the roles that only Underway has. MongoDB keeps it as it is, so it
+// speaks for no role that the user gets there.
 inline constexpr std::string_view kOwnRolesField = "underwayRoles";
 
 inline constexpr std::string_view kInactiveRolesField = "inactiveRoles";
@@ -21,13 +22,12 @@ inline constexpr std::string_view kInactiveRolesField = "inactiveRoles";
 std::string RandomUserId();
 // Never of version 4. It is for a user that an earlier release may dump, which adds no mark.
 std::string RandomUserIdOfUnderway();
-// Whether it may be a user of MongoDB. Releases before 0.6.1 mark no dump, but all bits of their
-// ids are random, so only one in 64 of their users looks like MongoDB's.
-bool MayBeOfMongoDb(bson::View dumped);
 // Whether it has a credential that only MongoDB makes.
 bool IsOfMongoDb(bson::View dumped);
-// Whether a release before 0.6.1 can have dumped it.
-bool MayBeOfEarlierRelease(bson::View dumped);
+bool IsMarkedAsOwn(bson::View dumped, const Role& role);
+// Releases before 0.6.1 mark no dump, but all bits of their ids are random, so only one in 64 of
+// their users looks like MongoDB's.
+bool LooksLikeEarlierRelease(bson::View dumped);
 
 bson::Document Dump(const User& user);
 // All but its uuid and extras. Throws if it has `customData`, a role that Underway lacks, or

@@ -240,16 +240,18 @@ struct Origin {
 
 // MongoDB keeps the ids and marks of users that came from Underway, so neither is a proof. An id
 // alone counts only in a dump of everything, where MongoDB's custom roles would be listed.
-bool HasOwnRoles(bson::View dumped, const Origin& origin) {
-  return origin.vouched_for || (!origin.is_mongodbs && !auth::MayBeOfMongoDb(dumped) &&
-                                (origin.database.empty() || !auth::MayBeOfEarlierRelease(dumped)));
+bool IsOwnRole(bson::View dumped, const Role& role, const Origin& origin) {
+  if (origin.vouched_for) return true;
+  return !origin.is_mongodbs &&
+         (auth::IsMarkedAsOwn(dumped, role) ||
+          (origin.database.empty() && auth::LooksLikeEarlierRelease(dumped)));
 }
 
 void RefuseUnlistedRoles(bson::View dumped, const User& user, const Origin& origin) {
   for (const Role& role : user.roles) {
     const bool listed =
         origin.lists_roles && (origin.database.empty() || role.database == origin.database);
-    if (listed || auth::IsInMongoDb(role) || HasOwnRoles(dumped, origin)) continue;
+    if (listed || auth::IsInMongoDb(role) || IsOwnRole(dumped, role, origin)) continue;
     Fail(Code::kRoleNotFound,
          "{}@{} may be a custom role of MongoDB, and Underway's role of that name is another. If "
          "this is a dump of Underway, restore it with --tempUsersColl={}",

@@ -257,10 +257,11 @@ def test_an_id_of_0_6_0_proves_nothing_in_a_dump_of_one_database(db):
     assert users_of(db) == []
 
 
-@pytest.mark.parametrize("sign", [OF_0_6_0, {"underwayRoles": True}])
-def test_one_user_of_mongodb_shows_that_the_whole_dump_is_mongodbs(db, sign):
+@pytest.mark.parametrize("marked", [False, True])
+def test_one_user_of_mongodb_shows_that_the_whole_dump_is_mongodbs(db, marked):
     """KB1354"""
-    moved = dumped(db.name, "a", "one", "admin") | sign
+    moved = dumped(db.name, "a", "one", "admin")
+    moved |= {"underwayRoles": moved["roles"]} if marked else OF_0_6_0
     native = dumped(db.name, "b", "two") | {"credentials": OF_MONGODB}
     with refused(31, "custom role"):
         restore(db.client, [moved, native], db="")
@@ -311,6 +312,20 @@ def test_a_user_of_0_6_0_that_a_dump_moved_to_mongodb_is_judged_as_mongodbs(
         mongodb[db.name].command("grantRolesToUser", name, roles=[{"role": "admin", "db": "admin"}])
         with refused(31, "custom role"):
             restore(db.client, mongodb.admin.system.users.find({"user": name}), db=db.name)
+
+
+@pytest.mark.parametrize("own", ["readWriteDocuments", "admin"])
+def test_a_dumps_mark_speaks_for_no_role_that_the_user_got_in_mongodb(make_set, db, own):
+    """KB1753"""
+    db.command("createUser", "a", pwd="x", roles=[own])
+    mongodb = make_set(1, kind=MongoSet).client
+    restore(mongodb, db.client.admin.system.users.find({"db": db.name}), db=db.name)
+    db.command("dropUser", "a")
+    mongodb.admin.command("createRole", "admin", privileges=[], roles=[])
+    mongodb[db.name].command("updateUser", "a", roles=[{"role": "admin", "db": "admin"}])
+    with refused(31, "custom role"):
+        restore(db.client, mongodb.admin.system.users.find(), db=db.name)
+    assert users_of(db) == []
 
 
 def test_custom_data_and_built_in_roles_that_underway_lacks_are_kept(shared_set, db):
