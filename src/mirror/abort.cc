@@ -71,7 +71,8 @@ void DeleteCopy(Link& target, const Control& control, const Contents& contents) 
   for (const Pair& pair : contents.pairs)
     copies.insert(CurrentUuid(target.set(), listing, pair.target_uuid));
   for (const auto& [name, listed] : listing) {
-    if (copies.contains(listed.uuid) || (listed.is_view && IsOwnView(contents, name)))
+    if (copies.contains(listed.uuid) ||
+        (listed.is_view && IsOwnView(target.set(), control, contents, name)))
       DropCopy(target, name, listed);
   }
   for (const Adopted& adopted : LoadRecords<Adopted>(target, control.id)) PutBack(target, adopted);

@@ -4,11 +4,15 @@
 #include "bson/json.h"
 
 namespace underway::mirror {
+namespace {
+
+constexpr auto kLongWrite = std::chrono::milliseconds(500);
+
+}  // namespace
 
 // A $merge shows as one short write after another, so only its id tells that it is long. A busy set
 // always has some write under way, and those that begin after the last look cannot be awaited.
 bool LongWrites::AreRunning(Link& source, Members& members) {
-  constexpr auto kLongWrite = std::chrono::milliseconds(500);
   static const bson::Document kList = bson::FromJson(R"({
     "aggregate": 1, "cursor": {}, "pipeline": [
       {"$currentOp": {"allUsers": true}},
@@ -26,6 +30,7 @@ bool LongWrites::AreRunning(Link& source, Members& members) {
   if (source.set().is_underway) return false;
   if (Clock::now() < look_at_) return true;
   const bool is_first = seen_.empty() || Clock::now() > look_at_ + 10 * kLongWrite;
+  const Clock::time_point began = Clock::now();
   Operations running;
   bool is_long = false;
   const auto note = [&](const std::string& member, bson::View operation) {
@@ -44,7 +49,12 @@ bool LongWrites::AreRunning(Link& source, Members& members) {
   source.ForEach("admin", kList, [&](bson::View operation) { note("", operation); });
   seen_ = is_long ? std::move(running) : Operations();
   if (is_long) look_at_ = Clock::now() + kLongWrite;
+  clear_until_ = is_long ? Deadline() : began + kLongWrite;
   return is_long;
+}
+
+bool LongWrites::IsOutdated(const Link& source) const {
+  return !source.set().is_underway && Clock::now() > clear_until_;
 }
 
 }  // namespace underway::mirror

@@ -13,8 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kTargetCheckInterval = 2s;
 constexpr auto kRetryPause = 100ms;
-constexpr auto kShortWait = 250ms;  // The last look for long writes still holds after it.
-constexpr auto kTwoLooks = 750ms;   // One look cannot tell a long write from a short one.
+constexpr auto kTwoLooks = 750ms;  // One look cannot tell a long write from a short one.
 
 // On a thread of its own, since `run` may be waiting for the target.
 void LiftAtLimit(const std::stop_token& stop, const Set& source, const std::string& name,
@@ -61,20 +60,19 @@ Pause::Refusal Pause::Block(const Control& control, Members& members, LongWrites
   }
   const Control now = Reload(target_, control.id);
   if (now.stage != Stage::kStopping || now.pauses != number_) return "it was called off";
+  const Deadline halfway = deadline_ - std::chrono::milliseconds(control.longest_pause_ms / 2);
   if (LogsInToMongoDb(source_)) {
     BlockLogin(source_);
-    const Deadline halfway = deadline_ - std::chrono::milliseconds(control.longest_pause_ms / 2);
     if (Refusal why = AwaitRootsRequests(source_, members,
                                          control.consents.contains(kUncheckedMembers), halfway))
       return why;
-    // The source has taken writes all this while.
-    if (Clock::now() >
-        deadline_ - std::chrono::milliseconds(control.longest_pause_ms) + kShortWait) {
-      const Deadline end = std::max(halfway, Clock::now() + kTwoLooks);
-      for (; long_writes.AreRunning(source_, members); std::this_thread::sleep_for(kRetryPause)) {
-        if (Clock::now() >= end)
-          return "a build or a long write began in the source just then. Repeat this";
-      }
+  }
+  // The source has taken writes all this while, and either process may have been held up.
+  if (long_writes.IsOutdated(source_)) {
+    const Deadline end = std::max(halfway, Clock::now() + kTwoLooks);
+    for (; long_writes.AreRunning(source_, members); std::this_thread::sleep_for(kRetryPause)) {
+      if (Clock::now() >= end)
+        return "a build or a long write began in the source just then. Repeat this";
     }
   }
   if (overdue()) return std::string(kPauseTooLong);

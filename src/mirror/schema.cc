@@ -511,9 +511,12 @@ std::optional<std::string> DescribeUnequal(const std::string& ns, const Listed& 
                      ns);
 }
 
-// Release 0.6.0 saved no names, and left no other view in a database that it mirrored.
-bool IsOwnView(const Contents& contents, const std::string& ns) {
+// Release 0.6.0 saved no names, and left no other view in a database that it mirrored. Under
+// its block, an Underway target has no other in the whole scope.
+bool IsOwnView(const Set& target, const Control& control, const Contents& contents,
+               const std::string& ns) {
   if (!contents.names.empty()) return contents.names.contains(ns);
+  if (target.is_underway) return control.is_of_0_6_0() || !contents.pairs.empty();
   return std::ranges::any_of(
       contents.pairs, [&](const Pair& pair) { return DatabaseOf(pair.ns) == DatabaseOf(ns); });
 }

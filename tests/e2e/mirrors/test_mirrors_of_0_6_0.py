@@ -154,3 +154,14 @@ def test_a_way_back_drops_a_view_that_the_old_release_moved(make_set, make_mirro
     upgrade(new, lambda member: member.stop()).client.shop.v.drop()
     make_mirror(new, old).start().following().finish()
     assert old.client.shop.list_collection_names(filter={"name": "v"}) == []
+
+
+@pytest.mark.parametrize("old", ["underway"], indirect=True)
+def test_discard_deletes_a_database_of_views_but_not_the_targets_own(old, new, begin):
+    """KB1760"""
+    old.client.reports.create_collection("v", viewOn="c")
+    new.client.own.create_collection("v", viewOn="c")
+    earlier = begin(old, new).wait_until(lambda: contents(new.client.reports))
+    earlier.command("abort", "--discard")
+    assert not contents(new.client.reports)
+    assert contents(new.client.own)

@@ -3,15 +3,18 @@
 import contextlib
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from types import SimpleNamespace
 
 import pytest
-from harness import wait_until
-from mirror_tools import assert_equal, watched_mirror
+from bson import decode_iter
+from harness import TIMEOUT, wait_until
+from mirror_tools import BODY_OFFSET, assert_equal, watched_mirror
 from mongodb import WITH_FAIL_POINTS, MongoSet, fail_point
 from pymongo import ReadPreference
 from raw_wire import ask
+from relay import relay
 from replica_tools import preload
 
 SLOW_BUILD = {"indexes": [{"name": "n", "key": {"n": 1}}], "docsPerSecond": 1, "wait": False}
@@ -275,4 +278,41 @@ def test_a_step_of_runs_clock_does_not_stall_the_finish(
     mirror.following()
     shift.unlink()  # An hour ahead.
     mirror.finish()
+    assert_equal(mirror)
+
+
+def test_a_finish_that_was_held_up_looks_for_long_writes_again(make_set, make_mirror):
+    """KB1751"""
+    source, target = make_set(1, WITH_FAIL_POINTS, kind=MongoSet), make_set(1, name="new")
+    c, updates, writes, looks = source.client.shop.c, [], [], []
+    c.insert_one({})
+
+    def hold_finish(request, forward):
+        if "update" in next(decode_iter(request[BODY_OFFSET:])):
+            updates.append(request)
+            if len(updates) == 2:  # The one that begins the pause.
+                writes.append(pool.submit(c.update_many, {}, {"$set": {"fee": 1}}))
+                reach()
+                time.sleep(0.6)
+        return forward(request)
+
+    def before(command):
+        if writes and "command.createIndexes" in str(command):
+            looks.append(command)
+        if command.get("global"):
+            looks.append("block")
+        if len(looks) == 2 or "block" in looks:
+            held.close()
+
+    with (
+        ThreadPoolExecutor() as pool,
+        watched_mirror(make_mirror, source, target, before) as mirror,
+        relay(target.members[0], hold_finish) as address,
+        contextlib.ExitStack() as held,
+    ):
+        reach = held.enter_context(fail_point(source, "hangDuringBatchUpdate", nss="shop.c"))
+        uris = (source.uri, f"mongodb://{address}/?directConnection=true")
+        make_mirror(source, target, uris=uris).command("finish", "--max-pause-seconds", TIMEOUT)
+        assert looks.index("block") >= 2
+        assert writes[0].result().modified_count == 1
     assert_equal(mirror)
