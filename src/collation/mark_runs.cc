@@ -25,10 +25,6 @@ namespace {
 constexpr char32_t kGraphemeJoiner = 0x34f;  // No mark, without weight, and in no contraction.
 constexpr char kLevelSeparator = 1;
 
-uint8_t TrailClass(char32_t point) {
-  return u_getIntPropertyValue(static_cast<UChar32>(point), UCHAR_TRAIL_CANONICAL_COMBINING_CLASS);
-}
-
 std::u32string ToPoints(std::u16string_view text) {
   std::u32string points;
   for (size_t at = 0; at < text.size();) {
@@ -208,6 +204,10 @@ void AppendIdenticalLevel(const UCollator* icu, std::u32string_view decomposed, 
 
 uint8_t LeadClass(char32_t point) {
   return u_getIntPropertyValue(static_cast<UChar32>(point), UCHAR_LEAD_CANONICAL_COMBINING_CLASS);
+}
+
+uint8_t TrailClass(char32_t point) {
+  return u_getIntPropertyValue(static_cast<UChar32>(point), UCHAR_TRAIL_CANONICAL_COMBINING_CLASS);
 }
 
 bool CanSplitRunsWith(char32_t point) {

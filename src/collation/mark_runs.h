@@ -14,11 +14,19 @@ struct UCollator;
 
 namespace underway::collation {
 
-// The combining class with which the character's decomposition begins.
+// The combining classes with which the character's decomposition begins and ends.
 uint8_t LeadClass(char32_t point);
+uint8_t TrailClass(char32_t point);
 
 // Such a character may be reordered, or passed over in the search for a contraction.
 inline bool IsMark(char32_t point) { return point >= U'\u0300' && LeadClass(point) != 0; }
+
+// Whether, in some locale, this mark searches the rest of its run for one to form a contraction
+// with.
+inline bool SearchesItsRun(char32_t mark) {
+  return std::u32string_view(U"\u0307\u0f71\u0f73\u0f75\u0f7a\u0f7c\u0f81").find(mark) !=
+         std::u32string_view::npos;
+}
 
 // False for a mark that makes ICU read backwards in ways which are not reproduced here.
 bool CanSplitRunsWith(char32_t point);

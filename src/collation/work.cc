@@ -13,7 +13,12 @@ namespace {
 
 constexpr size_t kFreeMarks = 8;  // No language stacks more.
 constexpr size_t kMaxMarkWork = (kMaxMarkRun - kFreeMarks) * (kMaxMarkRun - kFreeMarks + 1) / 2;
-constexpr size_t kSplitWorkPerByte = 32;  // Of KeyOfMarkRuns.
+constexpr size_t kSortDiscount =
+    8;  // A step of ICU's sort is that much quicker than one of a search.
+constexpr size_t kSafeBytes = 512;  // No text of this size has too many marks.
+// Of KeyOfMarkRuns.
+constexpr size_t kSplitWork = 256 << 10;
+constexpr size_t kSplitWorkPerByte = 32;
 
 char32_t TakePoint(std::string_view text, size_t& at) {
   const auto* const bytes = reinterpret_cast<const uint8_t*>(text.data());
@@ -22,13 +27,43 @@ char32_t TakePoint(std::string_view text, size_t& at) {
   return point;
 }
 
+class Run {
+ public:
+  void Add(char32_t mark) {
+    ++marks_;
+    searches_ += size_t{SearchesItsRun(mark)};
+    ordered_ &= last_class_ <= LeadClass(mark);
+    last_class_ = TrailClass(mark);
+    split_ += size_t{last_class_ != LeadClass(mark)};
+  }
+
+  // A collator that normalizes sorts the run anew each time that a search comes back from its end.
+  size_t Work() const {
+    if (marks_ <= kFreeMarks) return 0;
+    const size_t extra = marks_ - kFreeMarks;
+    const size_t sorted = std::min(extra + split_, 2 * kMaxMarkRun);  // Lest the product overflow.
+    return extra * (extra + 1) / 2 + (ordered_ ? 0 : searches_ * sorted * sorted / kSortDiscount);
+  }
+
+ private:
+  size_t marks_ = 0;
+  size_t searches_ = 0;
+  size_t split_ = 0;  // Those that decompose into marks of two classes.
+  uint8_t last_class_ = 0;
+  bool ordered_ = true;
+};
+
 size_t WorkOfMarks(std::string_view text) {
   size_t work = 0;
-  for (size_t at = 0, run = 0; at < text.size();) {
-    run = IsMark(TakePoint(text, at)) ? run + 1 : 0;
-    if (run > kFreeMarks) work += run - kFreeMarks;
+  Run run;
+  for (size_t at = 0; at < text.size();) {
+    if (const char32_t point = TakePoint(text, at); IsMark(point)) {
+      run.Add(point);
+    } else {
+      work += std::exchange(run, {}).Work();
+    }
   }
-  return work;
+  return work + run.Work();
 }
 
 bool CanSplitRuns(std::string_view text) {
@@ -41,13 +76,14 @@ bool CanSplitRuns(std::string_view text) {
 }  // namespace
 
 bool HasTooManyMarks(std::string_view text) {
-  return text.size() > kMaxMarkRun / 2 && WorkOfMarks(text) > kMaxMarkWork;
+  return text.size() > kSafeBytes && WorkOfMarks(text) > kMaxMarkWork;
 }
 
 size_t Work(std::string_view text) {
   const size_t of_marks = WorkOfMarks(text);
   if (of_marks <= kMaxMarkWork) return text.size() + of_marks;
-  return Unlimited::on() && CanSplitRuns(text) ? kSplitWorkPerByte * text.size() : kRefusedWork;
+  if (!Unlimited::on() || !CanSplitRuns(text)) return kRefusedWork;
+  return kSplitWork + kSplitWorkPerByte * text.size();
 }
 
 size_t Work(bson::Value value) {
@@ -62,7 +98,7 @@ size_t Work(bson::Value value) {
 Error TooManyMarksError() {
   return {Code::kBadValue,
           fmt::format("a string has too many combining marks for a collation: it may have {} in a "
-                      "row, and fewer if it has several such runs",
+                      "row, and fewer if it has several such runs or they are out of order",
                       kMaxMarkRun)};
 }
 

@@ -46,6 +46,14 @@ def test_a_long_run_of_marks_fails_a_build_or_a_write(db, locale, name):
     assert db.command("validate", "c")["valid"]
 
 
+def test_a_shorter_run_that_is_sorted_again_and_again_is_refused(db):
+    """KB1790. ICU's time grows with the cube of such a run."""
+    db.c.create_index("name", collation={"locale": "vi"})
+    db.c.insert_one({"name": "a" + "\u0301\u0f71" * 100 + "b"})
+    with pytest.raises(OperationFailure, match="too many combining marks"):
+        db.c.insert_one({"name": "a" + "\u0301\u0f71" * 500 + "b"})
+
+
 @pytest.mark.parametrize("index_first", [True, False])
 def test_a_field_is_collated_once_for_all_its_keys(db, index_first):
     steps = [

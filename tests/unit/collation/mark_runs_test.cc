@@ -92,6 +92,14 @@ TEST(MarkRuns, AreQuickToKey) {
   }
 }
 
+TEST(MarkRuns, AreSearchedOnlyByTheListedMarks) {
+  for (const char* locale : {"en", "vi", "lt", "bo", "dz", "my", "si", "th", "km", "hi", "ar"}) {
+    const Icu icu = Open(locale, /*normalizes=*/true, UCOL_TERTIARY);
+    for (const std::u16string& text : ContractionsWithMarks(icu.get()))
+      EXPECT_TRUE(!IsMark(text.front()) || !IsMark(text.back()) || SearchesItsRun(text.front()));
+  }
+}
+
 TEST(MarkRuns, AreLeftToIcuIfItWouldReadThemBackwards) {
   const Icu icu = Open("ja", /*normalizes=*/true, UCOL_TERTIARY);
   for (const char16_t* text : {u"\u304b\u3099\u30fc", u"\u304c", u"\u0f71\U0001e001\u0619"})
