@@ -18,6 +18,10 @@ int64_t Bounded(LocalTime now, int64_t least, int64_t most) {
   return now.wall_ms < least - MajorityClock::kToleranceMs ? least : now.wall_ms;
 }
 
+bool HasLeapt(LocalTime now, int64_t offset_ms) {
+  return now.wall_ms - now.steady_ms > offset_ms + MajorityClock::kToleranceMs;
+}
+
 }  // namespace
 
 LocalTime LocalTime::Now() {
@@ -41,6 +45,9 @@ void MajorityClock::Hear(const MemberId& member, int64_t wall_ms, LocalTime now,
     kept.steady_ms = reading.steady_ms;
   }
   kept.last_wall_ms = wall_ms;
+  kept.last_steady_ms = now.steady_ms;
+  if (HasLeapt(now, own_)) leapt_at_ms_ = now.steady_ms;
+  own_ = now.wall_ms - now.steady_ms;
   const bool fell = reading.offset_ms < kept.offset_ms - kToleranceMs;
   kept.doubted_until_ms = fell ? kept.steady_ms + kBestReadingMs + kCarryMs : -kNoBound;
   kept.round_trip_ms = round_trip_ms;
@@ -69,6 +76,7 @@ void MajorityClock::RankPassed() {
 void MajorityClock::Rank() {
   std::vector<int64_t> offsets;
   std::vector<int64_t> heard;
+  std::vector<int64_t> heard_at;
   int64_t round_trip_ms = 0;
   int64_t doubted_until_ms = -kNoBound;
   for (const MemberId& voter : others_) {
@@ -76,6 +84,7 @@ void MajorityClock::Rank() {
       offsets.push_back(found->second.offset_ms);
       doubted_until_ms = std::max(doubted_until_ms, found->second.doubted_until_ms);
       heard.push_back(found->second.last_wall_ms);
+      heard_at.push_back(found->second.last_steady_ms);
       round_trip_ms = std::max(round_trip_ms, found->second.round_trip_ms);
     }
   }
@@ -83,12 +92,14 @@ void MajorityClock::Rank() {
   doubted_until_ms_ = doubted_until_ms;
   std::ranges::sort(offsets, std::greater());
   std::ranges::sort(heard, std::greater());
+  std::ranges::sort(heard_at, std::greater());
   const auto latest = [](const std::vector<int64_t>& all, size_t members, int64_t otherwise) {
     return members > 0 && members <= all.size() ? all[members - 1] : otherwise;
   };
   const size_t majority = (others_.size() + 1) / 2 + 1;
   const size_t backers = std::min(majority - 1, heard.size());
   ceiling_ms_ = latest(heard, backers, kNoBound) + kCarryMs;
+  backed_at_ms_ = latest(heard_at, backers, kNoBound);
   reached_by_others_ = latest(offsets, majority, -kNoBound);
   reached_with_own_ = latest(offsets, backers, kNoBound);
   earliest_median_ = latest(offsets, heard.size() / 2 + 1, -kNoBound);
@@ -138,7 +149,11 @@ bool MajorityClock::MayBeLate(int64_t stamp_ms, LocalTime now) const {
   const bool outdated = now.steady_ms < doubted_until_ms_ && now_ms > now.wall_ms;
   // The ceiling also holds `now_ms` back, if this member's own clock is slow.
   const int64_t likely_ms = std::max(now_ms, now.steady_ms + earliest_median_);
-  return !known_ || delayed || outdated || likely_ms > stamp_ms + kToleranceMs;
+  // If its own clock leaps, all the machines may have been frozen, with their steady clocks. Only
+  // later readings tell that from a wrong clock, and the first ones may have waited in a queue.
+  const bool thawed = stamp_ms < now.wall_ms - kToleranceMs &&
+                      (HasLeapt(now, own_) || backed_at_ms_ < leapt_at_ms_ + kToleranceMs);
+  return !known_ || delayed || outdated || thawed || likely_ms > stamp_ms + kToleranceMs;
 }
 
 }  // namespace underway::replica

@@ -61,6 +61,7 @@ class MajorityClock {
     int64_t offset_ms = 0;     // Of the member's wall clock, from this member's steady clock.
     int64_t steady_ms = 0;     // When it was taken.
     int64_t last_wall_ms = 0;  // What the member said last, which may be a later reading.
+    int64_t last_steady_ms = 0;
     int64_t round_trip_ms = 0;
     // If that was far lower, it was delayed or the clock has gone back. This steady time tells.
     int64_t doubted_until_ms = -kNoBound;
@@ -91,6 +92,10 @@ class MajorityClock {
   std::atomic<int64_t> earliest_median_ = -kNoBound;    // Between these, its own is the median.
   std::atomic<int64_t> latest_median_ = kNoBound;
   std::atomic<int64_t> slowest_ = kNoBound;
+  std::atomic<int64_t> own_ = kNoBound;  // When it last heard a member.
+  // Steady times.
+  std::atomic<int64_t> leapt_at_ms_ = -kNoBound;  // When its own clock was found to have leapt.
+  std::atomic<int64_t> backed_at_ms_ = kNoBound;  // Enough for a majority have been heard since.
 };
 
 }  // namespace underway::replica

@@ -144,6 +144,26 @@ TEST(MajorityClock, AfterAPauseTheStampOfASlowClockIsLate) {
   }
 }
 
+TEST(MajorityClock, AfterItsOwnClockLeapsStampsAreLateUntilLaterReadingsTell) {
+  for (const int64_t others_leap : {int64_t{0}, kDay}) {
+    MajorityClock clock;
+    clock.SetVoters({"b", "c"});
+    const auto at = [](int64_t elapsed_ms) {
+      return LocalTime{kTrue + kDay + elapsed_ms, elapsed_ms};
+    };
+    const auto late = [&](int64_t elapsed_ms) {
+      return clock.MayBeLate(clock.ReachedMillis(at(elapsed_ms)), at(elapsed_ms));
+    };
+    for (const char* member : {"b", "c"}) clock.Hear(member, kTrue, {kTrue, 0});
+    EXPECT_TRUE(late(10));
+    clock.Hear("b", kTrue + 5, at(20));  // It was sent before the leap.
+    EXPECT_TRUE(late(30));
+    for (const char* member : {"b", "c"}) clock.Hear(member, kTrue + others_leap + 600, at(600));
+    EXPECT_FALSE(late(610));
+    EXPECT_EQ(clock.ReachedMillis(at(610)), kTrue + others_leap + 610);
+  }
+}
+
 TEST(MajorityClock, DelayedMessagesLeaveTheOwnClockInUse) {
   MajorityClock clock;
   clock.SetVoters({"b"});
