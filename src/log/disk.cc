@@ -14,7 +14,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-class RealFile final : public File {
+class RealFile : public File {
  public:
   RealFile(const fs::path& path, int flags)
       : path_(path.string()), fd_(open(path.c_str(), flags | O_CLOEXEC, 0600)) {
@@ -67,7 +67,7 @@ class RealFile final : public File {
   int fd_;
 };
 
-class RealDisk final : public Disk {
+class RealDisk : public Disk {
  public:
   std::unique_ptr<File> Open(const fs::path& path) override {
     return std::make_unique<RealFile>(path, O_RDWR | O_CREAT);
@@ -95,10 +95,29 @@ class RealDisk final : public Disk {
   }
 };
 
+class ReadOnlyFile final : public RealFile {
+ public:
+  explicit ReadOnlyFile(const fs::path& path) : RealFile(path, O_RDONLY) {}
+  void Sync() override {}
+};
+
+class ReadOnlyDisk final : public RealDisk {
+ public:
+  std::unique_ptr<File> Open(const fs::path& path) override {
+    return std::make_unique<ReadOnlyFile>(path);
+  }
+  void SyncDirectory(const fs::path& /*directory*/) override {}
+};
+
 }  // namespace
 
 Disk& Disk::Real() {
   static RealDisk disk;
+  return disk;
+}
+
+Disk& Disk::ReadOnly() {
+  static ReadOnlyDisk disk;
   return disk;
 }
 

@@ -30,6 +30,8 @@ class Disk {
   virtual ~Disk() = default;
 
   static Disk& Real();
+  // For files that are only read, and so may be on a read-only mount. It creates and syncs nothing.
+  static Disk& ReadOnly();
 
   // Creates the file if it is missing, readable by this user alone.
   virtual std::unique_ptr<File> Open(const std::filesystem::path& path) = 0;

@@ -52,11 +52,12 @@ StoppedMembers::StoppedMembers(const std::vector<fs::path>& directories) {
 
 bool StoppedMembers::AddLog(const fs::path& directory) try {
   if (!fs::exists(directory)) return false;
-  log::Scanned scanned = log::Scan(log::Disk::Real(), directory, kMaxPosition, false);
+  log::Disk& disk = log::Disk::ReadOnly();
+  log::Scanned scanned = log::Scan(disk, directory, kMaxPosition, false);
   const bool has_end = !scanned.lost_tail;
   raft::LogIndex index = scanned.contents.index;
   if (!index.config().founded()) return false;
-  auto opened = std::make_unique<log::Log>(log::Disk::Real(), directory, std::move(scanned), 0);
+  auto opened = std::make_unique<log::Log>(disk, directory, std::move(scanned), 0);
   logs_.emplace_back(std::move(opened), std::move(index));
   return has_end;
 } catch (const Error& error) {

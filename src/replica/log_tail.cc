@@ -37,8 +37,8 @@ Position SaveLogTail(const log::Log& log, Position after, const fs::path& direct
 
 std::string DigestLogTail(const fs::path& directory) {
   uint64_t sum = 0;  // Does not depend on the order of the listing.
-  for (const std::string& name : log::Disk::Real().List(directory)) {
-    const auto file = log::Disk::Real().Open(directory / name);
+  for (const std::string& name : log::Disk::ReadOnly().List(directory)) {
+    const auto file = log::Disk::ReadOnly().Open(directory / name);
     sum += Checksum(file->Read(0, file->Size()), Checksum(name));
   }
   return fmt::format("{:016x}\n", sum);
@@ -47,7 +47,7 @@ std::string DigestLogTail(const fs::path& directory) {
 void ApplyLogTail(const fs::path& directory, StateMachine& machine) {
   History history = machine.AppliedHistory();
   for (Position position = machine.AppliedPosition(); fs::exists(FileAfter(position, directory));) {
-    const auto file = log::Disk::Real().Open(FileAfter(position, directory));
+    const auto file = log::Disk::ReadOnly().Open(FileAfter(position, directory));
     const raft::Payload bytes(file->Read(0, file->Size()));
     Reader in(bytes.bytes());
     raft::ExpectVersion(in, kVersion, "the backup's log");

@@ -24,6 +24,17 @@ def own_disk(member, megabytes, part=""):
         subprocess.run(["umount", "--lazy", place], check=True)
 
 
+@contextlib.contextmanager
+def read_only(place):
+    command = ["mount", "--bind", "-o", "ro", place, place]
+    if subprocess.run(command, capture_output=True, check=False).returncode != 0:
+        lack("it needs the right to mount")
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", place], check=True)
+
+
 def table_bytes(member):
     return member.client.admin.command("serverStatus")["storageEngine"]["tableBytes"]
 
