@@ -8,7 +8,7 @@ A model-run test of the fix for [KB1233](kb1233-validator-under-lock.md) found i
 **Cause.** An expression compiles its pattern as it is evaluated, into a cache of its thread. The exemption for stored patterns spans only the parsing of a validator. The error then makes both the old and the
 new document count as invalid. Views have no exemption.
 
-**Fix for validators.** The exemption spans their evaluation too. A pattern that a validator takes from the document is thus exempt as well, as it was in 0.6.0.
+**Fix for validators.** The exemption first spanned their evaluation too, which caused [KB1750](kb1750-validator-escaped-the-limit-on-ranges.md). They now share the fix for views.
 
 **Fix for views.** A view's stages are parsed together with the request's, and an expression compiles on any thread, so the same exemption would lift the limit for every request on a view. Instead a read of
 a view exempts just the patterns that its stages spell out, until the process ends. A new view may not spell out such a pattern, even as a literal, so no client can add to them.

@@ -50,7 +50,7 @@ class Expansion {
            ns);
     }
     Count(1);
-    expr::ExemptPatternsOfView((*view)["pipeline"].AsView());
+    expr::ExemptStoredPatterns((*view)["pipeline"].AsView());
     open_.push_back(view);
     AddPipeline((*view)["viewOn"], (*view)["pipeline"]);
     open_.pop_back();

@@ -4,6 +4,7 @@
 
 #include "base/set_version.h"
 #include "collation/spec.h"
+#include "expr/caseless_ranges.h"
 #include "expr/regex.h"
 #include "filter/filter.h"
 #include "member/member.h"
@@ -35,6 +36,7 @@ void CheckDefinition(const Call& call, const bson::Element& definition) {
 void CheckValidator(Call& call) {
   if (!call.arguments().Has("validator")) return;
   CheckDefinition(call, call.arguments()["validator"]);
+  expr::CheckNewPatterns(call.arguments().Document("validator"));
   expr::Regex::Group patterns;
   filter::Filter::Parse(call.arguments().Document("validator"));
   if (patterns.bytes() > write::Validator::kMaxPatternBytes) {

@@ -32,9 +32,9 @@ void DefineView(Call& call, std::optional<bson::Document> old) {
   const bson::View stages = pipeline.value.missing() ? bson::View() : ToArray(pipeline);
   CheckDefinition(call, pipeline);
   if (call.arguments().Has("pipeline")) {
-    expr::CheckPatternsOfView(stages);
+    expr::CheckNewPatterns(stages);
   } else {
-    expr::ExemptPatternsOfView(stages);
+    expr::ExemptStoredPatterns(stages);
   }
   if (aggregate::BeginsWithDocuments(stages)) Unsupported("$documents as a view's first stage");
   const collation::Collator* const collator =

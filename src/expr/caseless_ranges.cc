@@ -105,12 +105,12 @@ void CheckCaselessRanges(std::string_view pattern, std::string_view options, Cod
   if (!Exempt().contains(pattern)) FailTooWide(invalid);
 }
 
-void CheckPatternsOfView(bson::View stages) {
-  ForEachTooWide(stages, [](std::string_view) { FailTooWide(Code{51091}); });
+void CheckNewPatterns(bson::View definition) {
+  ForEachTooWide(definition, [](std::string_view) { FailTooWide(Code{51091}); });
 }
 
-void ExemptPatternsOfView(bson::View stages) {
-  ForEachTooWide(stages, [](std::string_view pattern) {
+void ExemptStoredPatterns(bson::View definition) {
+  ForEachTooWide(definition, [](std::string_view pattern) {
     const std::lock_guard lock(exempt_mutex);
     Exempt().emplace(pattern);
   });

@@ -6,6 +6,7 @@
 #include "base/operation.h"
 #include "bson/fields.h"
 #include "bson/json.h"
+#include "expr/caseless_ranges.h"
 #include "expr/regex.h"
 #include "filter/explanation.h"
 #include "write/sequencer.h"
@@ -15,7 +16,6 @@ namespace {
 
 constexpr std::chrono::milliseconds kWarningInterval{100};
 constexpr size_t kMaxBriefSpecBytes = 16 << 10;
-constexpr auto kStored = expr::Regex::Group::Origin::kStored;
 
 // The validators that hold patterns, the oldest first.
 struct Holders {
@@ -38,6 +38,7 @@ Validator::Validator(const catalog::Collection& collection)
   const auto level = bson::Optional(options, "validationLevel", bson::ToString);
   if (!spec || level == "off") return;
   spec_ = *spec;
+  expr::ExemptStoredPatterns(spec_);  // An expression compiles its patterns as it runs.
   spares_invalid_ = level == "moderate";
   only_warns_ = bson::Optional(options, "validationAction", bson::ToString) == "warn";
   reads_clock_ = spec->bytes().find("$$NOW") != std::string_view::npos;
@@ -75,7 +76,7 @@ std::shared_ptr<const filter::Filter> Validator::Parse(bool briefly) const {
   own.SetInline(briefly);
   const Operation::Scope scope(own);
   if (spec_.bytes().size() > kMaxBriefSpecBytes) own.RequirePool();
-  expr::Regex::Group patterns(kStored);
+  expr::Regex::Group patterns(expr::Regex::Group::Origin::kStored);
   auto parsed = std::make_shared<const filter::Filter>(filter::Filter::Parse(spec_, Now()));
   const size_t bytes = patterns.bytes();
 
@@ -96,7 +97,6 @@ std::shared_ptr<const filter::Filter> Validator::Parse(bool briefly) const {
 
 bool Validator::Accepts(bson::View document) const try {
   const auto parsed = reads_clock_ ? nullptr : Parsed();
-  expr::Regex::Group patterns(kStored);  // An expression compiles its patterns as it runs.
   // Parsing fixes the time.
   return parsed ? parsed->Matches(document) : filter::Filter::Parse(spec_, Now()).Matches(document);
 } catch (const filter::Undecided&) {
@@ -107,7 +107,6 @@ void Validator::Check(std::optional<bson::View> old, bson::View document) const 
   if (spec_.empty() || Accepts(document)) return;
   if (spares_invalid_ && old && !Accepts(*old)) return;
   if (only_warns_) return Warn(document);
-  expr::Regex::Group patterns(kStored);  // The explanation compiles them again.
   bson::Builder details;
   details.Open("errInfo").Add("failingDocumentId", document["_id"]);
   details.Add("details", filter::ExplainMismatch(spec_, document, Now())).Close();

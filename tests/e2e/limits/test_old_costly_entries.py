@@ -229,3 +229,18 @@ def test_a_stored_view_keeps_its_wide_ranges(make_set, release_0_6_0):
     with pytest.raises(OperationFailure, match="caseless ranges"):
         stage = {"$set": {"x": {"$literal": Regex(wide("e"), "i")}}}
         shop.create_collection("new", viewOn="c", pipeline=[stage])
+
+
+def test_a_new_validator_cannot_bring_in_wide_ranges(db):
+    """KB1750"""
+    pattern = "^" + r"[a-z\x{a0}-\x{10ffff}]?" * 50 + "new$"
+
+    def validator(regex):
+        return {"$expr": {"$regexMatch": {"input": "$s", "regex": regex, "options": "i"}}}
+
+    db.create_collection("c", validator=validator("$pattern"))
+    db.c.insert_one({"s": "NEW", "pattern": "^new$"})
+    with pytest.raises(WriteError):
+        db.c.insert_one({"s": "NEW", "pattern": pattern})
+    with pytest.raises(OperationFailure, match="caseless ranges"):
+        db.command("collMod", "c", validator=validator(pattern))
