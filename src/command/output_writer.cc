@@ -107,6 +107,7 @@ catalog::Applied OutputWriter::Change(const catalog::Change& change,
     member_.writer().Change(change, done, WhileAwaited(writing_, check));
   });
   if (outcome.error) throw Error(*outcome.error);
+  position_ = outcome.position;
   return std::move(outcome.applied);
 }
 
@@ -197,9 +198,11 @@ std::shared_ptr<const store::Snapshot> OutputWriter::Read() const {
 }
 
 void OutputWriter::Commit() {
-  Check(Await<write::Outcome>([&](const auto& done) {
+  const auto outcome = Await<write::Outcome>([&](const auto& done) {
     member_.writer().transactions().Commit(transaction_, caller_, *writing_, done);
-  }));
+  });
+  Check(outcome);
+  position_ = outcome.position;
   has_committed_ = true;
 }
 

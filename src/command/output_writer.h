@@ -48,6 +48,8 @@ class OutputWriter {
   void Commit();
   void Abort();
   bool has_committed() const { return has_committed_; }
+  // Of the last Change or Commit that succeeded.
+  Position position() const { return position_; }
 
  private:
   template <class T, class Start>
@@ -65,6 +67,7 @@ class OutputWriter {
   std::weak_ptr<const void> turn_;
   write::Retry transaction_;
   bool has_committed_ = false;
+  Position position_ = 0;
 };
 
 }  // namespace underway::command

@@ -64,10 +64,12 @@ Documents NextBatch(query::Stream& results, Operation& op) {
   return batch;
 }
 
-// All that its replacement inherits. Empty if there is no such collection.
-bson::Document Inheritance(const catalog::Collection* collection) {
+// All that its replacement inherits.
+bson::Document Inheritance(const catalog::Collection* collection,
+                           const catalog::Format& by_default) {
   // A write may create the target meanwhile, and that one has nothing to pass on either.
-  const catalog::Collection plain{};
+  catalog::Collection plain{};
+  plain.format = by_default;
   if (collection == nullptr) collection = &plain;
   bson::Builder out;
   out.Push(collection->validation)
@@ -121,7 +123,8 @@ void Out(const Task& task, OutputWriter& writer) {
   const catalog::Catalog before = store.Current()->catalog();
   before.RefuseView(task.into);
   const catalog::Collection* old = before.Find(task.into);
-  const bson::Document inherited = Inheritance(old);
+  const catalog::Format by_default = before.default_format;
+  const bson::Document inherited = Inheritance(old, by_default);
   const std::string ns = writer.CreateUnfinished(
       old != nullptr ? catalog::CreateCollection{task.into, old->format, old->keeps_images,
                                                  old->validation, old->collator}
@@ -137,13 +140,14 @@ void Out(const Task& task, OutputWriter& writer) {
   }
   results.reset();
   if (old != nullptr && !old->indexes.empty()) CopyIndexes(*old, ns, writer);
-  writer.Change(catalog::RenameCollection{ns, task.into, /*drop_target=*/true},
-                [=, into = task.into](const catalog::Catalog& catalog) {
-                  if (id_in(catalog) != id || Inheritance(catalog.Find(into)) != inherited) {
-                    Fail(Code::kConflictingOperationInProgress,
-                         "the indexes or options of {} have changed during $out", into);
-                  }
-                });
+  writer.Change(
+      catalog::RenameCollection{ns, task.into, /*drop_target=*/true},
+      [=, into = task.into](const catalog::Catalog& catalog) {
+        if (id_in(catalog) != id || Inheritance(catalog.Find(into), by_default) != inherited) {
+          Fail(Code::kConflictingOperationInProgress,
+               "the indexes or options of {} have changed during $out", into);
+        }
+      });
   std::move(drop).Cancel();
 }
 
@@ -282,10 +286,11 @@ Task Parse(Call& call) {
   return task;
 }
 
-void Answer(Call& call, std::string_view from) {
+// `position` is that of its last write, which is later than all that it read.
+void Answer(Call& call, std::string_view from, Position position) {
   bson::Builder& cursor = call.reply().Open("cursor");
   cursor.OpenArray("firstBatch").Close().Add("id", int64_t{0}).Add("ns", from).Close();
-  call.set_snapshot(call.member().store().Current());
+  call.set_position(position != 0 ? position : call.member().store().Current()->position());
   AwaitWriteConcern(call);
 }
 
@@ -328,7 +333,7 @@ void Outputs::Run(Call& call) {
         const bool late = error && error->code() == Code::kMaxTimeMSExpired;
         call.set_may_have_effect(late || writer->has_committed());
         if (error) throw Error(*error);
-        Answer(call, from);
+        Answer(call, from, writer->position());
       });
   call.Own(task);
   const auto run = [queued = std::weak_ptr(task), writer, done] {
@@ -379,7 +384,7 @@ void Outputs::RunAsJob(Call& call) {
             outcome.results.empty() ? write::StatementResult() : outcome.results.front();
         call.set_may_have_effect(result.modified != 0);
         if (const auto& error = outcome.error ? outcome.error : result.error) throw Error(*error);
-        Answer(call, from);
+        Answer(call, from, outcome.position);
       });
   // Once it has left the queue, only the job can tell what it has changed.
   const auto is_claimed = std::make_shared<std::atomic<bool>>();

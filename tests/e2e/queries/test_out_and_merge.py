@@ -3,6 +3,7 @@
 import itertools
 import random
 import resource
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,6 +12,7 @@ from mongodb import MongoSet
 from pymongo.errors import OperationFailure, PyMongoError
 from refusals import refused
 from replica_tools import running_out, unfinished_output
+from statement_tools import AS_JOB
 
 ADD = [{"$set": {"n": {"$add": ["$n", "$$new.n"]}}}]
 
@@ -240,8 +242,12 @@ def test_a_restored_set_drops_an_unfinished_output(make_set, tmp_path):
     wait_until(lambda: not shop.list_collection_names(), "the leader's clean-up")
 
 
-def test_an_out_replaces_a_target_that_a_write_has_created_meanwhile(db):
-    """KB1735"""
+@pytest.mark.parametrize("clustered", [False, True])
+def test_an_out_replaces_a_target_that_a_write_has_created_meanwhile(make_set, clustered):
+    """KB1735 and KB1752"""
+    db = make_set(1).client.shop
+    if clustered:
+        db.client.admin.command("setDefaultFormat", 2, clusterBy="firm")
     db.c.insert_many({"_id": n} for n in range(300))
     slow = {"$sum": {"$range": [0, {"$add": [100_000, "$_id"]}]}}
 
@@ -254,3 +260,32 @@ def test_an_out_replaces_a_target_that_a_write_has_created_meanwhile(db):
         db.t.insert_one({"_id": "other"})
         out.result()
     assert db.t.count_documents({"sum": {"$gt": 0}}) == 300
+
+
+@pytest.mark.parametrize(
+    "stage, options",
+    [("$out", {}), ("$merge", {}), ("$merge", AS_JOB)],
+    ids=["out", "merge", "job"],
+)
+def test_the_operation_time_is_that_of_the_last_event(db, stage, options):
+    """KB1755"""
+    db.c.insert_one({"_id": 1})
+    stop = threading.Event()
+
+    def write_elsewhere():
+        while not stop.is_set():
+            db.other.insert_one({})
+
+    with ThreadPoolExecutor(4) as pool, db.client.start_session() as session:
+        writers = [pool.submit(write_elsewhere) for _ in range(4)]
+        try:
+            for n in range(20):
+                db.c.aggregate([{"$set": {"n": n}}, {stage: "t"}], session=session, **options)
+                db.mark.insert_one({})
+                ours = [{"$match": {"ns.coll": {"$ne": "other"}}}]
+                with db.watch(ours, start_at_operation_time=session.operation_time) as stream:
+                    assert next(stream)["ns"]["coll"] != "mark"
+        finally:
+            stop.set()
+        for writer in writers:
+            writer.result()
