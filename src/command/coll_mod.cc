@@ -64,6 +64,8 @@ bson::Document Switched(const std::string& option, bool to) {
 // good.
 void MakeUnique(Call& call, const store::CollectionView& collection, const catalog::Index& index) {
   if (index.spec.unique) return;
+  // createIndexes refuses that, so no dump of it could be restored.
+  if (!index.spec.text.empty()) Fail(Code::kCannotCreateIndex, "a text index cannot be unique");
   if (index.preparation == 0) {
     Fail(Code::kInvalidOptions, "set prepareUnique on the index first");
   }

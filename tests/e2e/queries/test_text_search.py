@@ -204,3 +204,11 @@ def test_a_stored_field_never_passes_for_the_score(menu):
         menu.find_one(search("tea"), {"s": SCORE})
     with refused(2):
         menu.aggregate([{"$match": search("tea")}, {"$set": {"s": SCORE}}, {"$out": "saved"}])
+
+
+def test_a_text_index_cannot_be_made_unique(db):
+    """KB1754"""
+    db.c.create_index([("s", "text")], name="words")
+    db.command("collMod", "c", index={"name": "words", "prepareUnique": True})
+    with refused(67):
+        db.command("collMod", "c", index={"name": "words", "unique": True})
