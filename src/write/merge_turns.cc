@@ -6,13 +6,21 @@
 
 namespace underway::write {
 
-std::unique_ptr<MergeTurns::Turn> MergeTurns::Take(std::string ns,
-                                                   catalog::CollectionId collection) {
-  return std::make_unique<Turn>(line_, std::move(ns), collection);
+std::unique_ptr<MergeTurns::Turn> MergeTurns::Take(
+    std::string ns, const std::function<catalog::CollectionId()>& id_of) {
+  const std::lock_guard lock(arrival_);
+  return std::make_unique<Turn>(line_, std::move(ns), id_of(), /*is_job=*/false);
 }
 
-MergeTurns::Turn::Turn(std::shared_ptr<Line> line, std::string ns, catalog::CollectionId collection)
-    : line_(std::move(line)), ns_(std::move(ns)), collection_(collection) {
+std::unique_ptr<MergeTurns::Turn> MergeTurns::TakeForJob(std::string ns,
+                                                         catalog::CollectionId collection) {
+  const std::lock_guard lock(arrival_);
+  return std::make_unique<Turn>(line_, std::move(ns), collection, /*is_job=*/true);
+}
+
+MergeTurns::Turn::Turn(std::shared_ptr<Line> line, std::string ns, catalog::CollectionId collection,
+                       bool is_job)
+    : line_(std::move(line)), ns_(std::move(ns)), collection_(collection), is_job_(is_job) {
   const std::lock_guard lock(line_->mutex);
   line_->turns.push_back(this);
 }
@@ -33,7 +41,8 @@ MergeTurns::Turn::~Turn() {
 bool MergeTurns::Turn::IsBehind(bool only_paused) const {
   for (const Turn* const other : line_->turns) {
     if (other == this) break;
-    const bool same = other->ns_ == ns_ || (collection_ != 0 && other->collection_ == collection_);
+    const bool same = (!other->is_job_ && other->ns_ == ns_) ||
+                      (collection_ != 0 && other->collection_ == collection_);
     if (same && (!only_paused || other->paused_)) return true;
   }
   return false;

@@ -17,9 +17,11 @@ class MergeTurns {
  public:
   class Turn;
 
-  // A job stays with its collection through a rename, so a turn goes by both. The id is 0 if there
-  // is no such collection yet.
-  std::unique_ptr<Turn> Take(std::string ns, catalog::CollectionId collection);
+  // For an atomic run, which writes to whatever has the name by then. `id_of` gives the collection
+  // that has it now, or 0.
+  std::unique_ptr<Turn> Take(std::string ns, const std::function<catalog::CollectionId()>& id_of);
+  // A job stays with its collection through a rename, so it holds up no namesake of that.
+  std::unique_ptr<Turn> TakeForJob(std::string ns, catalog::CollectionId collection);
 
  private:
   struct Line {
@@ -27,13 +29,14 @@ class MergeTurns {
     std::list<Turn*> turns;
   };
 
+  std::mutex arrival_;  // So that a run knows the collection of each job before it.
   const std::shared_ptr<Line> line_ = std::make_shared<Line>();
 };
 
 // It leaves the line when it is destroyed.
 class MergeTurns::Turn {
  public:
-  Turn(std::shared_ptr<Line> line, std::string ns, catalog::CollectionId collection);
+  Turn(std::shared_ptr<Line> line, std::string ns, catalog::CollectionId collection, bool is_job);
   ~Turn();
   Turn(const Turn&) = delete;
   Turn& operator=(const Turn&) = delete;
@@ -52,6 +55,7 @@ class MergeTurns::Turn {
   const std::shared_ptr<Line> line_;
   const std::string ns_;
   const catalog::CollectionId collection_;
+  const bool is_job_;
   std::atomic<bool> paused_ = false;
   std::function<void()> start_;
 };

@@ -69,6 +69,7 @@ void StatementJobs::Start(Term term, catalog::CollectionId collection, const Req
 void StatementJobs::StartMerge(Term term, const catalog::Collection& target,
                                StatementDefinition definition, std::shared_ptr<const Caller> caller,
                                const Operation& client, std::function<void(Outcome)> done) {
+  Resume(term);  // Jobs of earlier terms have the earlier turns.
   StatementProgress progress{
       .ns = target.ns,
       .collection = target.id,
@@ -76,15 +77,18 @@ void StatementJobs::StartMerge(Term term, const catalog::Collection& target,
       .merge = MergeProgress(),
       .started_ms = SetMillis()};
   Run(std::make_shared<StatementJob>(services_, term, std::move(definition), std::move(progress),
-                                     std::move(caller), TakeMergeTurn(term, target.ns)),
+                                     std::move(caller),
+                                     merge_turns_.TakeForJob(target.ns, target.id)),
       client, std::move(done));
 }
 
 std::unique_ptr<MergeTurns::Turn> StatementJobs::TakeMergeTurn(Term term, const std::string& ns) {
   Resume(term);
-  const std::shared_ptr<const store::Snapshot> snapshot = services_.store.Current();
-  const catalog::Collection* target = snapshot->catalog().Find(ns);
-  return merge_turns_.Take(ns, target != nullptr ? target->id : 0);
+  return merge_turns_.Take(ns, [&] {
+    const std::shared_ptr<const store::Snapshot> snapshot = services_.store.Current();
+    const catalog::Collection* target = snapshot->catalog().Find(ns);
+    return target != nullptr ? target->id : 0;
+  });
 }
 
 void StatementJobs::Run(const std::shared_ptr<StatementJob>& job, const Operation& client,
@@ -198,7 +202,8 @@ void StatementJobs::Resume(Term term) {
       LogInfo("job {}: resuming a statement on {}", progress.id, progress.ns);
       std::optional<StatementDefinition> definition = ReadDefinition(*snapshot, progress.id);
       const bool is_lost = !definition;
-      auto turn = progress.merge ? merge_turns_.Take(progress.ns, progress.collection) : nullptr;
+      auto turn =
+          progress.merge ? merge_turns_.TakeForJob(progress.ns, progress.collection) : nullptr;
       found.push_back({std::make_shared<StatementJob>(
           services_, term, std::move(definition).value_or(StatementDefinition()),
           std::move(progress), nullptr, std::move(turn))});

@@ -212,3 +212,20 @@ def test_a_job_waits_for_the_last_upgrade(make_set, release_0_6_0):
     members.start()
     wait_until(lambda: db.c.aggregate([{"$merge": "t"}], **AS_JOB), "the new set version")
     assert counts(db.t) == {1: ROWS}
+
+
+def test_a_paused_job_keeps_the_turn_of_its_collection_and_not_of_its_old_name(db):
+    """KB1756"""
+    load(db)
+    with midway(db, [{"$merge": "t"}]) as (job, _):
+        try:
+            control(db, job, "pause")
+            db.t.rename("old")
+            with pymongo.timeout(TIMEOUT):
+                db.c.aggregate([{"$limit": 1}, {"$merge": "t"}])
+                db.c.aggregate([{"$limit": 2}, {"$merge": "t"}], **AS_JOB)
+            with refused(117):
+                db.c.aggregate([{"$merge": "old"}])
+        finally:
+            control(db, job, "abort")
+    assert db.t.count_documents({}) == 2
