@@ -1,6 +1,8 @@
 #include "watch/chunk.h"
 
 #include "base/sort_distinct.h"
+#include "collation/collator.h"
+#include "collation/work.h"
 #include "event/decoder.h"
 #include "store/store.h"
 
@@ -27,6 +29,22 @@ void ForEachHash(Position position, std::string_view payload, const Topic& topic
     const auto document = looks_up ? LookUp(*event, *current, record) : event->document;
     if (const std::optional<uint64_t> hash = topic.HashOf(*event, document)) add(*hash);
   }
+}
+
+// The document whose _id equals `id` under the collection's default collation, however it is spelt.
+bool FindCollatedId(const store::CollectionView& collection, bson::Value id,
+                    store::Record& record) {
+  const collation::Collator* const collator = collection.definition().collator;
+  if (collator == nullptr || !collation::HasString(id)) return false;
+  const collation::Unlimited stored;
+  if (collation::Work(id) >= collation::kRefusedWork) return false;  // Its key could take hours.
+  for (const store::IndexView& index : collection.ReadyIndexes()) {
+    if (index.definition->spec.name != "_id_") continue;
+    const store::Cursor cursor =
+        collection.ScanIndex(index, store::KeyRange::Within(collation::Key(id, collator)));
+    return cursor.Valid() && collection.Fetch(cursor.doc_key(), record);
+  }
+  return false;
 }
 
 }  // namespace
@@ -86,8 +104,9 @@ const Chunk::Hashes& Chunk::HashesOf(const Topic& topic, const store::Store& sto
 std::optional<bson::View> LookUp(const event::Event& event, const store::Snapshot& snapshot,
                                  store::Record& record) {
   const store::CollectionView* collection = snapshot.Find(event.ns);
-  if (collection == nullptr || !collection->FindById(bson::Key(event.id), record)) return {};
-  return record.document();
+  const bool found = collection != nullptr && (collection->FindById(bson::Key(event.id), record) ||
+                                               FindCollatedId(*collection, event.id, record));
+  return found ? std::optional(record.document()) : std::nullopt;
 }
 
 }  // namespace underway::watch

@@ -241,3 +241,18 @@ def test_a_transaction_that_began_before_images_were_kept_has_them(db):
     with stream, db.client.start_session() as session:
         session.with_transaction(work)
         assert stream.next()["fullDocumentBeforeChange"] == {"_id": 1, "total": 10}
+
+
+def test_a_lookup_finds_an_id_that_the_default_collation_makes_equal(db):
+    """KB1757"""
+    users = db.create_collection("users", collation={"locale": "en", "strength": 2})
+    users.insert_many([{"_id": "ann"}, {"_id": "bo"}, {"_id": "bob"}])
+    with users.watch() as stream:
+        before = stream.resume_token
+    for name in ("ann", "bo"):
+        users.update_one({"_id": name}, {"$set": {"n": 1}})
+        users.delete_one({"_id": name})
+    users.insert_one({"_id": "Ann"})
+    updates = [{"$match": {"operationType": "update"}}]
+    with users.watch(updates, resume_after=before, full_document="updateLookup") as stream:
+        assert [event["fullDocument"] for event in take(stream, 2)] == [{"_id": "Ann"}, None]
