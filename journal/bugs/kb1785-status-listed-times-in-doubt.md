@@ -17,7 +17,8 @@ readings of the clock in place of entries, so each slice is read once. `earliest
 
 **Cost.** `status` reads the slices in which stamps stood still, their neighbours, and then those with a long step. While the stamps stand after a large setback, that is all the log since. `verify` keeps a few readings of each slice in memory.
 
-**Limit.** A slice's name does not show late stamps in its midst, and `status` must not read a week's log. So it can miss such a spell, which `verify` lists.
+**Limit.** Since the fix for KB1800 and KB1801, late stamps have slices of their own, and every slice that spans over 3 s is read. What is left is a spell in the midst of a shorter slice that 0.6.0 saved. Its name is like any other, so
+only reading the whole log finds it, as `verify` does. `tests/known/test_archives_of_0_6_0.py` shows it.
 
 **Tests.** `test_a_time_is_listed_only_if_it_is_restored` restores at both sides of each edge, and failed before. `DoubtFinderTest.ItFindsWhatARestoreRefuses` ran once with 3,000 random logs. Given every slice, it
 matched the restore in all. By names it differed in 54, and only for times under late stamps. `test_no_step_of_the_clocks_gives_a_wrong_answer` now requires each restore to do what `verify` said.

@@ -81,23 +81,10 @@ std::vector<Range> DoubtFinder::Find(const Contents& contents, const std::vector
 
 void DoubtFinder::ReadIrregular(const Branch& branch) {
   const std::vector<const Slice*>& log = branch.log;
-  const auto read_around = [&](size_t i) {
-    for (size_t j = std::max<size_t>(i, 1) - 1; j <= i + 1 && j < log.size(); ++j) Read(*log[j]);
-  };
-  const auto step_ms = [&](size_t i) {
-    return log[i]->time_ms - (i == 0 ? branch.base->time_ms : log[i - 1]->time_ms);
-  };
-  bool clock_stood = false;
   for (size_t i = 0; i < log.size(); ++i) {
-    if (step_ms(i) != 0) continue;
-    read_around(i);
-    clock_stood |= std::ranges::any_of(ReadingsIn(*log[i]), [&](const ClockReading& each) {
-      return each.setback_ms || (!each.late && i > 0);
-    });
-  }
-  for (size_t i = 0; i < log.size(); ++i) {
-    // Long steps matter only beside a setback, and an archiver that catches up makes many.
-    if (clock_stood && step_ms(i) > kTwoTicksMs) read_around(i);
+    if (MayBeIrregular(*branch.base, log, i)) {
+      for (size_t j = std::max<size_t>(i, 1) - 1; j <= i + 1 && j < log.size(); ++j) Read(*log[j]);
+    }
     const std::span<const ClockReading> readings = ReadingsIn(*log[i]);
     if (i + 1 < log.size() && !readings.empty() && readings.back().late) Read(*log[i + 1]);
   }

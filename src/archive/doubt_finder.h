@@ -19,8 +19,8 @@ class DoubtFinder {
   // Takes note of a slice that has been read anyway. Several threads may call it at once.
   void Add(const Slice& slice, std::span<const raft::Entry> entries);
 
-  // Those within `ranges`, in order. It reads only the slices around irregular steps that names
-  // show. So it misses late stamps in the midst of any other slice that it was not given.
+  // Those within `ranges`, in order. It reads only around the slices that MayBeIrregular. So it
+  // misses late stamps in the midst of a short slice of 0.6.0, unless it was given that slice.
   std::vector<Range> Find(const Contents& contents, const std::vector<Range>& ranges);
 
  private:

@@ -1,7 +1,8 @@
 #include "archive/setback.h"
 
+#include <ranges>
+
 #include "archive/instant.h"
-#include "effect/entry.h"
 
 namespace underway::archive {
 namespace {
@@ -136,25 +137,35 @@ class Crossings {
   std::vector<Position> shown_, skipped_;
 };
 
-// A clock that has gone back, and then leaps over the stamps that stood, may have been slow. A time
-// in that leap may then lie anywhere since it went back. `log` ends with the slice that reaches it.
-void RequireNoLeapFromSetback(const Base& base, SliceSpan log, const ReadClock& read,
-                              int64_t time_ms) {
-  if (log.size() < 2) return;
-  const int64_t stood_ms = log[log.size() - 2]->time_ms;
-  std::optional<ClockReading> before;
-  for (size_t i = log.size() - 1; i-- > 0 && !before;) {
-    if ((i == 0 ? base.time_ms : log[i - 1]->time_ms) != stood_ms) return;
-    for (const ClockReading& reading : read(*log[i])) {
-      if (!reading.late) before = reading;
+int64_t TimeBefore(const Base& base, SliceSpan log, size_t i) {
+  return i == 0 ? base.time_ms : log[i - 1]->time_ms;
+}
+
+// The exact stamps on both sides of a time.
+struct Passage {
+  std::optional<ClockReading> before, after;
+};
+
+// `log` ends with the slice that reaches the time.
+Passage PassageOf(SliceSpan log, const ReadClock& read, int64_t time_ms) {
+  Passage passage;
+  for (const Slice* slice : log | std::views::reverse) {
+    for (const ClockReading& reading : read(*slice) | std::views::reverse) {
+      if (reading.late) continue;
+      (reading.stamp_ms < time_ms ? passage.before : passage.after) = reading;
+      if (passage.before) return passage;
     }
   }
-  if (!before || before->clock_ms() >= stood_ms - 2 * kSkewMs) return;
-  for (const ClockReading& after : read(*log.back())) {
-    if (after.late || after.stamp_ms <= stood_ms) continue;
-    const bool leaps = after.stamp_ms - before->clock_ms() > kTwoTicksMs;
-    if (leaps && after.stamp_ms >= time_ms) FailForSetback(time_ms, after.stamp_ms);
-    return;
+  return passage;
+}
+
+// A clock that has gone back, and then leaps over the stamps that stood, may have been slow. A time
+// in that leap may then lie anywhere since it went back.
+void RequireNoLeapFromSetback(const Passage& passage, int64_t time_ms) {
+  const auto& [before, after] = passage;
+  if (before && after && before->clock_ms() < before->stamp_ms - 2 * kSkewMs &&
+      after->stamp_ms - before->clock_ms() > kTwoTicksMs) {
+    FailForSetback(time_ms, after->stamp_ms);
   }
 }
 
@@ -166,6 +177,11 @@ bool IsNoted(const std::vector<Doubt>& notes, int64_t time_ms, Doubt::Kind kind)
 }
 
 }  // namespace
+
+bool MayBeIrregular(const Base& base, SliceSpan log, size_t i) {
+  const auto step_ms = [&](size_t j) { return log[j]->time_ms - TimeBefore(base, log, j); };
+  return step_ms(i) <= 0 || step_ms(i) > kTwoTicksMs || (i > 0 && step_ms(i - 1) <= 0);
+}
 
 SliceSpan LogUntil(SliceSpan log, int64_t time_ms) {
   const auto last =
@@ -192,26 +208,33 @@ std::optional<Position> LastBeforeSetbackTime(const std::vector<Doubt>& notes, c
          FormatInstant(time_ms));
   }
   const SliceSpan until_time = LogUntil(log, time_ms);
-  RequireNoLeapFromSetback(base, until_time, read, time_ms);
-  const int64_t passed_ms = until_time.back()->time_ms;
+  const Passage passage = PassageOf(until_time, read, time_ms);
+  RequireNoLeapFromSetback(passage, time_ms);
+  const size_t reaching = until_time.size() - 1;
+  int64_t passed_ms = log[reaching]->time_ms;
+  if (passage.after && passed_ms - TimeBefore(base, log, reaching) > kTwoTicksMs) {
+    passed_ms = passage.after->stamp_ms;
+  }
   std::optional<int64_t>
       stood_ms;  // The stamps' time in the last setback past or near `passed_ms`.
   // Release 0.6.0 noted no setbacks. One shows as a stamp that stands through three slices.
   std::map<int64_t, int> unexplained;
   std::set<int64_t> explained;
-  for (size_t i = 1; i < log.size(); ++i) {
-    const int64_t stamp_ms = log[i]->time_ms;
-    if (stamp_ms < time_ms || stamp_ms != log[i - 1]->time_ms || stamp_ms == stood_ms) continue;
+  for (size_t i = reaching; i < log.size(); ++i) {
+    if (log[i]->time_ms == stood_ms || !MayBeIrregular(base, log, i)) continue;
+    int64_t stamp_ms = TimeBefore(base, log, i);  // The last that was exact.
+    const bool stands = i > 0 && stamp_ms == log[i]->time_ms;
     bool has_exact_stamp = false;
     for (const ClockReading& reading : read(*log[i])) {
       has_exact_stamp |= !reading.late;
+      if (!reading.late) stamp_ms = reading.stamp_ms;
       const std::optional<int64_t> setback = reading.setback_ms;
-      if (setback) explained.insert(stamp_ms);
-      if (!setback) continue;
+      if (!setback || stamp_ms < time_ms) continue;
+      explained.insert(stamp_ms);
       const bool may_hide_it = *setback < stamp_ms - kSkewMs && *setback < passed_ms + kLookAheadMs;
       if (*setback < passed_ms || may_hide_it) stood_ms = stamp_ms;
     }
-    if (has_exact_stamp && !explained.contains(stamp_ms)) ++unexplained[stamp_ms];
+    if (stands && has_exact_stamp && !explained.contains(stamp_ms)) ++unexplained[stamp_ms];
   }
   std::erase_if(unexplained, [](const auto& each) { return each.second < 2; });
   if (!stood_ms && unexplained.empty()) return std::nullopt;
@@ -232,14 +255,12 @@ std::vector<Range> RangesSoFar(const Folder& folder, const Contents& contents) {
   if (bases.empty()) return ranges;
   const std::vector<const Slice*> log = contents.LogAfter(bases.front()->point);
   std::optional<int64_t> clock_ms;
-  for (size_t i = log.size() - 1; i > 0 && log[i - 1]->time_ms == stamp_ms; --i) {
-    bool has_data = false;
-    for (const raft::Entry& entry : folder.ReadSlice(*log[i])) {
-      if (entry.kind != raft::EntryKind::kData) continue;
-      has_data = true;
-      if (const auto setback = effect::SetbackOf(entry.payload.bytes())) clock_ms = setback;
+  for (size_t i = log.size(); i > 0 && MayBeIrregular(*bases.front(), log, i - 1); --i) {
+    const std::vector<ClockReading> readings = ReadingsOf(folder.ReadSlice(*log[i - 1]));
+    for (const ClockReading& reading : readings) {
+      if (reading.setback_ms && reading.stamp_ms >= stamp_ms) clock_ms = reading.setback_ms;
     }
-    if (has_data) break;
+    if (!readings.empty()) break;
   }
   if (!clock_ms) return ranges;
   std::erase_if(ranges, [&](const Range& range) { return range.earliest_ms > *clock_ms; });

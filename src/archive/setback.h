@@ -1,8 +1,7 @@
 // Finds a time in a log whose set's clock has gone back.
 //
-// Stamps then stand still, so the first stamp past a time need not be where that time was. The
-// archiver keeps each setback in slices of its own, which have the time of the slice before them.
-// So only such slices need be read to rule a setback out.
+// Stamps then stand still, so the first stamp past a time need not be where that time was. Only the
+// slices that MayBeIrregular need be read to rule a setback out.
 #pragma once
 
 #include <optional>
@@ -15,6 +14,11 @@ namespace underway::archive {
 inline constexpr int64_t kTwoTicksMs = 3000;
 
 using SliceSpan = std::span<const Slice* const>;
+
+// Whether `log[i]` may hold a setback or a late stamp, by the names alone. The slicer gives those
+// slices of their own, whose time stands, but a setback's first moves on to the late stamps before
+// it. The archiver of 0.6.0 did not, so a slice that spans a long time may hold anything.
+bool MayBeIrregular(const Base& base, SliceSpan log, size_t i);
 
 // Up to the first slice that reaches the time.
 SliceSpan LogUntil(SliceSpan log, int64_t time_ms);

@@ -23,7 +23,10 @@ class Slicer {
   void Append(Head& head, uint64_t history, raft::Entry entry);
 
   const Folder& folder_;
-  int64_t stood_ms_ = 0;  // The stamps' time in the last setback.
+  int64_t stood_ms_ = 0;      // The stamps' time in the last setback.
+  int64_t began_ms_ = 0;      // The time of the slice before the pending one.
+  bool has_late_ = false;     // Whether a pending stamp is late.
+  int64_t last_save_ms_ = 0;  // How long it took.
   int64_t clock_ms_ = 0;
   int64_t saved_clock_ms_ = 0;
   Slice slice_;

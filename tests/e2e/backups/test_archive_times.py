@@ -423,3 +423,40 @@ def test_a_restore_into_an_outage_that_hides_a_setback_is_right_or_fails(make_se
     target = restored.members[0].dir
     result = underway("restore", archive.path, "--dir", target, "--at", during, check=False)
     assert result.returncode == 1 or notes(restored.start()) == [1]
+
+
+def write_for(members, seconds):
+    until = time.monotonic() + seconds
+    while time.monotonic() < until:
+        members.client.shop.notes.insert_one({})
+        time.sleep(0.05)
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize(("size", "error"), [(2, "could not tell"), (3, "cannot tell when")])
+def test_slow_clocks_are_found_in_a_log_that_was_fetched_later(make_set, tmp_path, size, error):
+    """One of two makes stamps late. Two of three make a setback, which late stamps precede."""
+    members = make_set(size, start=False)
+    for member in members.members:
+        shift_clock(member, 0)
+    with Archive(tmp_path / "archive", members.start().uri) as archive:
+        write_for(members, 1)
+        before = archive.reach()
+        archive.kill()
+        write_for(members, 1)
+        slow = [members.followers()[0], members.leader()][: size - 1]
+        for member in slow:
+            shift_clock(member, -3600)
+        write_for(members, 5)
+        during = instant()
+        write_for(members, 2)
+        for member in slow:
+            shift_clock(member, 0)
+        write_for(members, 3)
+        archive.start()
+        archive.reach()
+    assert error in archive.refusal(during)
+    status = archive.status()
+    assert not lists(status, during)
+    assert lists(status, before)
+    assert status["doubts"] == archive.status("verify")["doubts"]

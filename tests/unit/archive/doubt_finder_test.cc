@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <random>
 
 #include "archive/setback.h"
@@ -11,6 +12,8 @@
 
 namespace underway::archive {
 namespace {
+
+constexpr int kFirstSeedCatchingUp = 16;
 
 // An archive of a set whose clock jumps, goes back and is late at random. The parameter is a seed.
 class DoubtFinderTest : public testing::TestWithParam<int> {
@@ -40,7 +43,7 @@ class DoubtFinderTest : public testing::TestWithParam<int> {
       entry.position = batch.last.position;
       entry.payload = raft::Payload(payload);
       slicer.Append(head, batch);
-      if (i % 4 == 0) slicer.Save();
+      if (i % 4 == 0 && GetParam() < kFirstSeedCatchingUp) slicer.Save();
     }
     slicer.Save();
     const int64_t noted_ms = base_.time_ms + below(20'000);
@@ -107,13 +110,41 @@ TEST_P(DoubtFinderTest, ItFindsWhatARestoreRefuses) {
     const Outcome outcome = OfARestore(ms);
     ASSERT_EQ(Has(doubts, ms), outcome != Outcome::kRestored) << ms;
     ASSERT_EQ(Has(restorable, ms), outcome == Outcome::kRestored) << ms;
-    if (outcome != Outcome::kLateStamp) {
-      ASSERT_EQ(Has(by_names, ms), outcome == Outcome::kSetback) << ms;
-    }
+    ASSERT_EQ(Has(by_names, ms), outcome != Outcome::kRestored) << ms;
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, DoubtFinderTest, testing::Range(0, 16));
+TEST_P(DoubtFinderTest, ARestoreEndsAsIfEachEntryHadASliceOfItsOwn) {
+  const std::vector<const Slice*> log = contents_.LogAfter(base_.point);
+  std::deque<Slice> slices;
+  std::vector<const Slice*> finest;
+  std::vector<ClockReading> all;
+  int64_t exact_ms = base_.time_ms;
+  for (const Slice* slice : log) {
+    for (const ClockReading& reading : readings_[slice]) {
+      if (!reading.late) exact_ms = reading.stamp_ms;
+      finest.push_back(&slices.emplace_back(Slice{.time_ms = exact_ms}));
+      readings_[finest.back()] = {reading};
+      all.push_back(reading);
+    }
+  }
+  const ReadClock read = [&](const Slice& slice) { return std::span(readings_[&slice]); };
+  const auto end_of = [&](SliceSpan each, int64_t ms) -> std::optional<Position> {
+    try {
+      if (const auto last = LastBeforeSetbackTime({}, base_, each, read, ms)) return last;
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+    const auto next = std::ranges::lower_bound(all, ms, {}, &ClockReading::stamp_ms);
+    if (next != all.begin() && next[-1].late) return std::nullopt;
+    return next->position - 1;
+  };
+  for (int64_t ms = base_.time_ms + 1; ms <= exact_ms; ms += 97) {
+    ASSERT_EQ(end_of(log, ms), end_of(finest, ms)) << ms;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DoubtFinderTest, testing::Range(0, 2 * kFirstSeedCatchingUp));
 
 }  // namespace
 }  // namespace underway::archive

@@ -23,7 +23,18 @@ class SetbackTest : public testing::Test {
     const Point before = last_;
     last_.position = last_.position + 1;
     const raft::Entry entry{.position = last_.position, .payload = raft::Payload(payload)};
+    if (joined_) return joined_->push_back(entry);
     folder_.AddSlice({before, last_, stamp_ms}, {&entry, 1});
+  }
+
+  // What `write` logs is one slice, as when the archiver of 0.6.0 catches up.
+  void InOneSlice(int64_t time_ms, const std::function<void()>& write) {
+    const Point before = last_;
+    std::vector<raft::Entry> entries;
+    joined_ = &entries;
+    write();
+    joined_ = nullptr;
+    folder_.AddSlice({before, last_, time_ms}, entries);
   }
 
   Position LastBefore(int64_t time_ms) const {
@@ -36,6 +47,7 @@ class SetbackTest : public testing::Test {
   Folder folder_{directory_.path() / "archive"};
   const Base base_{{1, Position(1)}, 100'000};
   Point last_ = base_.point;
+  std::vector<raft::Entry>* joined_ = nullptr;
 };
 
 TEST_F(SetbackTest, ALogThatEndsBeforeASetbackIsConfirmedCannotTellItsLastTimes) {
@@ -60,6 +72,28 @@ TEST_F(SetbackTest, ATimeThatASlowClockLeaptOverIsRefused) {
   EXPECT_THROW(LastBefore(110'001), Error);
   EXPECT_THROW(LastBefore(118'000), Error);
   EXPECT_NO_THROW(LastBefore(118'001));
+}
+
+TEST_F(SetbackTest, ASetbackInTheMidstOfASliceIsFound) {
+  InOneSlice(125'000, [&] {
+    for (int64_t ms = 111'000; ms <= 120'000; ms += 1000) Log(ms);
+    for (int64_t ms = 116'000; ms < 120'000; ms += 1000) Log(120'000, ms);
+    for (int64_t ms = 121'000; ms <= 125'000; ms += 1000) Log(ms);
+  });
+  EXPECT_THROW(LastBefore(118'500), Error);
+  EXPECT_EQ(LastBefore(105'500), Position(6));
+  EXPECT_NO_THROW(LastBefore(123'500));
+}
+
+TEST_F(SetbackTest, ALeapFromASetbackInTheMidstOfASliceIsRefused) {
+  InOneSlice(120'000, [&] {
+    Log(111'000);
+    Log(111'000, 50'000);
+    Log(119'000);
+    Log(120'000);
+  });
+  EXPECT_THROW(LastBefore(115'000), Error);
+  EXPECT_NO_THROW(LastBefore(119'500));
 }
 
 TEST_F(SetbackTest, AnOutageJustAfterTheSkewOfANewLeaderIsRestored) {
