@@ -35,7 +35,8 @@ int64_t NowMillis() {
 }
 
 bool WaitsForSpace(const LocalState& state) {
-  return state.note.starts_with("waiting for disk space");
+  return state.note.starts_with("waiting for disk space") ||
+         state.note.starts_with("waiting for other jobs to end, since they need the disk space");
 }
 
 // Shared with callbacks, which may outlive the engine.

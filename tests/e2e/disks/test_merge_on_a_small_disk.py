@@ -66,6 +66,24 @@ def test_an_out_needs_a_majority_with_room_for_its_own_indexes(make_set, third):
         assert list(shop.t.find()) == [{"_id": "old"}]
 
 
+def test_an_out_fails_if_another_build_has_claimed_the_room(make_set):
+    """KB1742: jobs may take over 300 MiB. The builds are expected to need 250 and 125."""
+    members = make_set(1, start=False)
+    with own_disk(members.members[0], 600):
+        shop = members.start().client.shop
+        key = {"text": 1, "lines": 1}
+        shop.t.create_index(list(key.items()))
+        shop.c.insert_many({"text": "x" * 1000, "lines": list(range(500))} for _ in range(250))
+        options = {"indexes": [{"key": key, "name": "i"}], "docsPerSecond": 1, "wait": False}
+        slow = Job(members, shop.command("createIndexes", "c", **options)["jobId"])
+        slow.await_phase(members.members[0], "scan")
+        stages = [{"$limit": 125}, {"$out": "t"}]
+        with refused(OUT_OF_DISK_SPACE):
+            shop.c.aggregate(stages, maxTimeMS=60_000)
+        slow.control("abort")
+        wait_until(lambda: shop.c.aggregate(stages), "the same $out alone")
+
+
 def test_a_merge_forgets_its_old_results_before_it_reads_again(make_set):
     """KB1661: its new snapshot would keep them."""
     members = make_set(1)
