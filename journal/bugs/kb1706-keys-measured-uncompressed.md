@@ -9,6 +9,6 @@
 **Fix.** Such a rest of 32 bytes or more counts as LZ4 compresses it, in blocks of 4 KiB at the runs' speed, with 8 bytes more for each key.
 
 **Limit.** KB1614 rejected this, since keys that are alike only among nearby documents compress worse in a large run. But then they compressed
-as badly in the old index, whose room the release gives back. The measure is then too low by at most the new document keys, which the sample counts. This is an argument, and was not measured.
+as badly in the old index, whose room the release gives back. The measure is then too low by at most the new document keys, which the sample counts. That argument was wrong: see [KB1741](kb1741-compressed-keys-hid-growth.md).
 
 **Test.** `InPlaceTest.TheMeasureCountsKeysAsCompressed`.

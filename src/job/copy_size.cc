@@ -108,7 +108,7 @@ void GrowthMeter::AddEntries(bson::View document) {
   const size_t doc_key_bytes = key_.bytes().size();
   // In the table of ids, and in that of the documents.
   if (copy.format.version == 2) key_bytes_ += 2 * doc_key_bytes + kTableEntryBytes;
-  size_t index = 0;
+  store::Prefix index;
   const auto add = [&](const store::Entries& entries) {
     for (const store::Entry entry : entries) {
       key_bytes_ += doc_key_bytes + entry.value.size() + kTableEntryBytes;
@@ -118,7 +118,7 @@ void GrowthMeter::AddEntries(bson::View document) {
     }
   };
   for (const store::BoundTarget& bound : collection_.targets()) {
-    ++index;
+    index = bound.target.prefix;
     if (!bound.live || bound.target.kind != store::TargetKind::kIndex) continue;
     if (bound.function->IsTooCostly(document)) continue;
     if (!VisitEntries(*bound.function, document, key_, entries_, add))
@@ -129,16 +129,18 @@ void GrowthMeter::AddEntries(bson::View document) {
 }
 
 // Only what neighbours share at their start is sure to be shared in a larger run too. Long rests
-// count as compressed. If they compress worse in a larger run, they did in the old index too, whose
-// room the release gives back. Short ones have too much between them to compress.
+// may compress, and short ones have too much between them.
 void GrowthMeter::EndRun() {
   std::ranges::sort(run_);
   std::string block;
   size_t keys = 0;
+  store::Prefix index;
   const auto end_block = [&] {
     if (keys == 0) return;
     const size_t compressed = CompressedBytes(block, kRunAcceleration) + keys * kMatchBytes;
-    key_bytes_ += std::min(block.size(), compressed);
+    Sum::Rests& rests = rests_[index];
+    rests.plain += block.size();
+    rests.compressed += std::min(block.size(), compressed);
     block.clear();
     keys = 0;
   };
@@ -148,10 +150,9 @@ void GrowthMeter::EndRun() {
     if (!follows || block.size() >= kIndexBlockBytes) end_block();
     const std::string_view last = follows ? run_[i - 1].second : std::string_view();
     const std::string_view rest(std::ranges::mismatch(key, last).in1, key.end());
-    if (rest.size() < kLeastCompressedBytes) {
-      key_bytes_ += rest.size();
-      continue;
-    }
+    key_bytes_ += rest.size();
+    if (rest.size() < kLeastCompressedBytes) continue;
+    index = run_[i].first;
     block += rest;
     ++keys;
   }
@@ -160,13 +161,19 @@ void GrowthMeter::EndRun() {
   run_bytes_ = 0;
 }
 
-uint64_t GrowthMeter::Growth(const store::CollectionView& collection, uint64_t metered) {
+uint64_t GrowthMeter::Growth(const store::CollectionView& collection, const Sum& sum) {
   uint64_t freed = 0;
   for (const store::Target& target : collection.layout().live.targets) {
-    if (target.kind != store::TargetKind::kDocuments)
-      freed += collection.snapshot().StoredBytes(target.prefix);
+    if (target.kind == store::TargetKind::kDocuments) continue;
+    const uint64_t stored = collection.snapshot().StoredBytes(target.prefix);
+    freed += stored;
+    // Keys may be alike only among nearby documents. So they compress no better than the old index.
+    if (const auto found = sum.rests.find(target.prefix); found != sum.rests.end()) {
+      const auto [plain, compressed] = found->second;
+      freed += plain - std::clamp(stored, compressed, plain);
+    }
   }
-  return metered - std::min(metered, freed);
+  return sum.bytes - std::min(sum.bytes, freed);
 }
 
 void GrowthMeter::Add(bson::View document) {
@@ -187,15 +194,15 @@ void GrowthMeter::Add(bson::View document) {
   block_.clear();
 }
 
-uint64_t GrowthMeter::Finish() {
+GrowthMeter::Sum GrowthMeter::Finish() {
   EndRun();
-  if (mixed_.empty()) return key_bytes_;
+  if (mixed_.empty()) return {key_bytes_, rests_};
   const uint64_t in_order = in_order_bytes_ + CompressedBytes(block_);
   double chosen = 0;
   for (const std::string& document : mixed_) chosen += static_cast<double>(document.size());
   const auto mixed =
       static_cast<uint64_t>(CompressedBytes(mixed_) / chosen * static_cast<double>(bytes_));
-  return key_bytes_ + std::max(mixed, in_order) - in_order;
+  return {key_bytes_ + std::max(mixed, in_order) - in_order, rests_};
 }
 
 // The places are spread over the stored bytes, so each stands for an equal share of those.

@@ -24,13 +24,23 @@ uint64_t LiveBytes(const store::CollectionView& collection);
 // thread.
 class GrowthMeter {
  public:
+  struct Sum {
+    // The long rests of an index's keys, after what neighbours share at their start.
+    struct Rests {
+      uint64_t plain = 0, compressed = 0;
+    };
+
+    uint64_t bytes = 0;                    // With those rests uncompressed.
+    std::map<store::Prefix, Rests> rests;  // Leaving any out errs high.
+  };
+
   // `collection` must outlive it.
   explicit GrowthMeter(const store::CollectionView& collection);
 
   void Add(bson::View document);
-  uint64_t Finish();
+  Sum Finish();
   // By how much the collection grows at most, given the sum of all its meters.
-  static uint64_t Growth(const store::CollectionView& collection, uint64_t metered);
+  static uint64_t Growth(const store::CollectionView& collection, const Sum& sum);
 
  private:
   void AddEntries(bson::View document);
@@ -38,10 +48,11 @@ class GrowthMeter {
 
   const store::CollectionView& collection_;
   uint64_t key_bytes_ = 0;
+  std::map<store::Prefix, Sum::Rests> rests_;
   store::DocumentKey key_;
   store::Entries entries_;
-  // The latest index keys, with their indexes' numbers. A real run is larger, and so shares more.
-  std::vector<std::pair<size_t, std::string>> run_;
+  // The latest index keys, with their indexes. A real run is larger, and so shares more.
+  std::vector<std::pair<store::Prefix, std::string>> run_;
   size_t run_bytes_ = 0;
   // The rest is of the documents that share a block with others, and so compress by their order.
   std::mt19937_64 random_;

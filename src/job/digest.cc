@@ -123,7 +123,7 @@ bool Comparison::Advance() {
   return false;
 }
 
-void Comparison::Read(Round& round, Range piece, std::vector<Digest>& digests) const {
+void Comparison::Read(Round& round, Range piece, std::vector<Digest>& digests) {
   const auto slot = static_cast<uint8_t>(piece.begin[0]);
   const double share = env_.throttle.Weight(
       1, env_.progress.ScanShare(env_.progress.Read().tally.comparable / digests.size()));
@@ -144,11 +144,16 @@ void Comparison::Read(Round& round, Range piece, std::vector<Digest>& digests) c
       break;
     }
   }
-  if (meter) digest.keys = meter->Finish();
+  const GrowthMeter::Sum sum = meter ? meter->Finish() : GrowthMeter::Sum();
+  digest.keys += sum.bytes;
   round.Finish(RangeSet(std::move(piece)), [&] {
     digests[slot].count += digest.count;
     digests[slot].documents += digest.documents;
     digests[slot].keys += digest.keys;
+    for (const auto& [index, rests] : sum.rests) {
+      rests_[index].plain += rests.plain;
+      rests_[index].compressed += rests.compressed;
+    }
   });
 }
 

@@ -12,6 +12,7 @@
 #include <memory>
 
 #include "job/checkpoint.h"
+#include "job/copy_size.h"
 #include "job/round.h"
 #include "store/document_scan.h"
 #include "store/durable_snapshot.h"
@@ -30,13 +31,13 @@ class Comparison {
   bool Advance();
   uint64_t old_checksums() const { return state_.digests.front().documents; }
   // Of a pass over the old copy alone. See copy_size.h.
-  uint64_t growth() const { return state_.digests.front().keys; }
+  GrowthMeter::Sum growth() const { return {state_.digests.front().keys, rests_}; }
 
  private:
   void ReadAtOnce(const store::Snapshot& snapshot);
   bool Resume();
   void Cut(const store::CollectionView& collection);
-  void Read(Round& round, Range piece, std::vector<Digest>& digests) const;
+  void Read(Round& round, Range piece, std::vector<Digest>& digests);
   void Judge() const;
 
   const Environment& env_;
@@ -47,6 +48,7 @@ class Comparison {
   ComparisonCheckpoint state_;
   std::deque<store::DocumentSource> sources_;  // By slot.
   std::vector<std::string> cuts_;
+  std::map<store::Prefix, GrowthMeter::Sum::Rests> rests_;  // No checkpoint keeps them.
 };
 
 }  // namespace underway::job

@@ -17,6 +17,7 @@ constexpr int64_t kSmallCollectionBytes = 256 << 20;
 // Up to here, the need of compactions grows with the store's tables.
 constexpr uint64_t kGrownReserveBytes = uint64_t{2} << 30;
 constexpr uint64_t kInPlaceSlackBytes = 128 << 20;  // For the deferred writes, and the log.
+constexpr uint64_t kMostReplayBytes = 256 << 20;
 // Of a migration. A pass that only adds indexes to the new copy counts its percent from 0 again.
 constexpr double kLaterPassShare = 0.1;
 
@@ -161,6 +162,11 @@ uint64_t ClaimToCome(const store::CollectionView& collection, const Work& work,
 
 uint64_t GrowthToCome(const store::CollectionView& collection, const Work& work, CopySizes& sizes) {
   return Beyond(sizes.Growth(collection), SavedBytes(collection, work));
+}
+
+// What the replay leaves for sweeps once the store has grown. See DiskLedger::RoomToFinish.
+uint64_t ReplayBytes(const DiskRoom& room, uint64_t growth) {
+  return std::min((room.compaction_bytes + growth) / 4, kMostReplayBytes);
 }
 
 class Planner {
@@ -421,10 +427,11 @@ class Planner {
   // The collection's tables then leave the store, and need no room for compactions.
   uint64_t LackInPlace(const store::CollectionView& collection, const Work& work) const {
     const uint64_t live = LiveBytes(collection);
-    const uint64_t needed = std::max(UnfreedBytes(collection), live / 6) +
-                            GrowthToCome(collection, work, *inputs_.sizes) + kInPlaceSlackBytes +
-                            Beyond(inputs_.room.compaction_bytes, live);
-    return Beyond(needed, inputs_.room.in_place_bytes);
+    const uint64_t growth = GrowthToCome(collection, work, *inputs_.sizes);
+    const uint64_t to_copy = std::max(UnfreedBytes(collection), live / 6) + kInPlaceSlackBytes +
+                             Beyond(inputs_.room.compaction_bytes, live);
+    const uint64_t to_replay = ReplayBytes(inputs_.room, growth) + kInPlaceSlackBytes / 2;
+    return Beyond(growth + std::max(to_copy, to_replay), inputs_.room.in_place_bytes);
   }
 
   bool MayRelease() const {
@@ -528,7 +535,8 @@ Plan MakePlan(const store::Snapshot& snapshot, const PlanInputs& inputs) {
 
 bool StillFitsInPlace(const store::CollectionView& collection, const Work& work, CopySizes& sizes,
                       const DiskRoom& room) {
-  return UnfreedBytes(collection) + GrowthToCome(collection, work, sizes) +
+  const uint64_t growth = GrowthToCome(collection, work, sizes);
+  return std::max(UnfreedBytes(collection), ReplayBytes(room, growth)) + growth +
              kInPlaceSlackBytes / 4 <=
          room.in_place_bytes;
 }

@@ -112,9 +112,12 @@ bool Replay::Advance() {
     return FindCollection(*env_.store.Current(), id_).layout().deferral;
   };
   const Deadline deadline = Clock::now() + env_.options.checkpoint_interval;
-  // A flush cannot be given up, so each step must leave room for one.
-  const auto has_room = [&ledger = *env_.store.ledger()] {
-    return ledger.RoomToFinish() > 2 * kMostStepBytes;
+  // A flush cannot be given up, so each step must leave room for one, unless it applies nothing.
+  const auto has_room = [&] {
+    if (env_.store.ledger()->RoomToFinish() > 2 * kMostStepBytes) return true;
+    const std::shared_ptr<const store::Snapshot> snapshot = env_.store.Current();
+    const std::optional<store::Deferral>& left = FindCollection(*snapshot, id_).layout().deferral;
+    return left && !snapshot->Scan(left->buffer, {left->from, ""}, store::Access::kCached).Valid();
   };
   for (bool more = true; more && deferral() && has_room();) {
     const double weight = Weight();

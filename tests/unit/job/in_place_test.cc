@@ -366,6 +366,54 @@ TEST_F(InPlaceTest, TheMeasureCountsKeysAsCompressed) {
   EXPECT_LT(LiveBytes(View()), old_bytes + growth);
 }
 
+TEST_F(InPlaceTest, KeysThatCompressOnlyAmongNeighboursHideNoGrowth) {
+  Load(0);
+  std::vector<bson::Document> documents;
+  std::string token;
+  for (int id = 0; id < 4000; ++id) {
+    if (id % 50 == 0) token = RandomBytes(500);
+    bson::Builder out;
+    out.Add("_id", id).Add("firm", bson::Binary{RandomBytes(100)});
+    out.Add("scan", std::string(9000, 'x'));  // So that their order costs the documents nothing.
+    documents.push_back(out.Add("tags", bson::Binary{RandomBytes(4) + token}).Finish());
+  }
+  db_->Put(kNs, documents);
+  store().Barrier();
+  StartMigration(kFormat2);
+  const uint64_t old_index =
+      LiveBytes(View()) - db_->Current()->StoredBytes(View().layout().live.documents().prefix);
+  ASSERT_GT(old_index, 1'500'000);
+  GrowthMeter meter(View());
+  for (const bson::Document& document : documents) meter.Add(document);
+  // The cluster key comes into three tables, and the index does not shrink.
+  EXPECT_GT(GrowthMeter::Growth(View(), meter.Finish()), 3 * 100 * documents.size());
+}
+
+TEST_F(InPlaceTest, ATurnLeavesRoomForTheSweepsOfTheGrownStore) {
+  constexpr uint64_t kGrowth = uint64_t{1} << 30;
+  Load(100);
+  const catalog::JobId job = StartMigration(kFormat2);
+  sizes_->SetMeasured(View(), kGrowth);
+  room_in_place_ = kGrowth + (200 << 20);
+  EXPECT_THAT(TightPlan().unfinished[job].note, HasSubstr("more it migrates in place"));
+  EXPECT_FALSE(StillFitsInPlace(View(), {.kind = Work::Kind::kMigrate}, *sizes_,
+                                {.in_place_bytes = room_in_place_}));
+  room_in_place_ = kGrowth + (330 << 20);
+  EXPECT_TRUE(TightPlan().unfinished[job].wants_aside);
+}
+
+TEST_F(InPlaceTest, AReplayOfNothingNeedsNoRoom) {
+  Load(100);
+  StartMigration(kFormat2);
+  RunWithoutWritesUntil([&] { return Released(); });
+  RunWithoutWritesUntil([&] { return View().layout().deferral->replaying() || !Released(); });
+  store().ledger()->SetNeed(runtime::Claim::kLog, uint64_t{1} << 60);
+  ASSERT_EQ(store().ledger()->RoomToFinish(), 0);
+  EXPECT_FALSE(Replay(*env_, id_).Advance());
+  store().ledger()->SetNeed(runtime::Claim::kLog, 0);
+  ExpectEnd(kFormat2);
+}
+
 TEST_F(InPlaceTest, KeepsItsOldCopyIfAFewDocumentsThatNoSampleMeetsMakeTheNewOneTooLarge) {
   constexpr uint64_t kMebibyte = 1 << 20;
   Load(0);
