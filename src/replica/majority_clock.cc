@@ -41,6 +41,9 @@ void MajorityClock::Hear(const MemberId& member, int64_t wall_ms, LocalTime now,
   const int64_t passed_ms =
       std::min(now.steady_ms + kept.reached_from_steady_ms, wall_ms + kept.reached_from_wall_ms);
   if (reading.offset_ms >= kept.offset_ms || now.steady_ms - kept.steady_ms >= kBestReadingMs) {
+    if (reading.offset_ms < kept.offset_ms - kToleranceMs) {
+      kept.fall = Fall{kept.fall ? kept.fall->from_offset_ms : kept.offset_ms, now.steady_ms};
+    }
     kept.offset_ms = reading.offset_ms;
     kept.steady_ms = reading.steady_ms;
   }
@@ -51,6 +54,11 @@ void MajorityClock::Hear(const MemberId& member, int64_t wall_ms, LocalTime now,
   const bool fell = reading.offset_ms < kept.offset_ms - kToleranceMs;
   kept.doubted_until_ms = fell ? kept.steady_ms + kBestReadingMs + kCarryMs : -kNoBound;
   kept.round_trip_ms = round_trip_ms;
+  if (kept.fall && now.steady_ms - kept.fall->steady_ms >= kCarryMs) kept.fall.reset();
+  if (kept.fall) {
+    kept.doubted_until_ms = std::max(kept.doubted_until_ms, now.steady_ms + 2 * kCarryMs);
+  }
+  UndoUnconfirmedFalls(now);
   Rank();
 
   // It counts anew from a time that is reached, or from clocks that have gone back since.
@@ -61,6 +69,15 @@ void MajorityClock::Hear(const MemberId& member, int64_t wall_ms, LocalTime now,
     kept.reached_from_wall_ms = kept.passed_ms - wall_ms;
   }
   RankPassed();
+}
+
+// Otherwise a dead member's last message would make its clock look slow for good.
+void MajorityClock::UndoUnconfirmedFalls(LocalTime now) {
+  for (auto& [member, reading] : readings_) {
+    if (!reading.fall || now.steady_ms - reading.last_steady_ms <= kCarryMs) continue;
+    reading.offset_ms = std::max(reading.offset_ms, reading.fall->from_offset_ms);
+    reading.fall.reset();
+  }
 }
 
 void MajorityClock::RankPassed() {

@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/types.h"
@@ -57,6 +58,12 @@ class MajorityClock {
  private:
   static constexpr int64_t kNoBound = INT64_MAX / 2;
 
+  // A far lower reading that is in use, though it may only have waited in a queue.
+  struct Fall {
+    int64_t from_offset_ms = 0;
+    int64_t steady_ms = 0;
+  };
+
   struct Reading {
     int64_t offset_ms = 0;     // Of the member's wall clock, from this member's steady clock.
     int64_t steady_ms = 0;     // When it was taken.
@@ -69,8 +76,10 @@ class MajorityClock {
     int64_t reached_from_steady_ms = -kNoBound;
     int64_t reached_from_wall_ms = -kNoBound;
     int64_t passed_ms = -kNoBound;  // By both clocks, when it was last heard.
+    std::optional<Fall> fall;       // Until a later message confirms it.
   };
 
+  void UndoUnconfirmedFalls(LocalTime now);
   void Rank();
   void RankPassed();
   // What this member's clock and enough others for a majority show, if each has gone on since it

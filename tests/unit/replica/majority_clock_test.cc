@@ -134,6 +134,21 @@ TEST(MajorityClock, TheDoubtOfADeadMembersLastMessageLapses) {
   EXPECT_FALSE(clock.MayBeLate(clock.ReachedMillis(later), later));
 }
 
+TEST(MajorityClock, ADeadMembersMessageThatWaitedOutAPauseDoesNotHoldTheTimeBack) {
+  MajorityClock clock;
+  clock.SetVoters({"b", "c"});
+  const auto at = [](int64_t ms) { return LocalTime{kTrue - kDay + ms, ms}; };
+  for (const char* member : {"b", "c"}) clock.Hear(member, kTrue, at(0));
+  for (const int64_t sent_ms : {200, 3000}) clock.Hear("b", kTrue + sent_ms, at(8000));
+  for (int64_t ms = 8000; ms <= 11'000; ms += 200) {
+    clock.Hear("c", kTrue + ms, at(ms));
+    const int64_t now_ms = clock.NowMillis(at(ms));
+    EXPECT_TRUE(now_ms == kTrue + ms || clock.MayBeLate(now_ms, at(ms))) << ms;
+  }
+  EXPECT_EQ(clock.ReachedMillis(at(11'000)), kTrue + 11'000);
+  EXPECT_FALSE(clock.MayBeLate(kTrue + 11'000, at(11'000)));
+}
+
 TEST(MajorityClock, AfterAPauseTheStampOfASlowClockIsLate) {
   MajorityClock clock;
   clock.SetVoters({"b", "c"});

@@ -1,0 +1,12 @@
+# KB1803: a dead member's delayed message held the set's time back
+
+**Found by** a model-run tester of the archive's fixes.
+
+**How it showed.** A member with a slow clock was paused for 8 s, and another died 3 s into that. Once the first led, every restore had writes from up to 5 s after its time.
+
+**Cause.** On waking, it read the dead member's last message, which made that clock look 5 s slow. Nothing replaced that reading, and it was the median.
+
+**Fix.** A reading that falls by over half a second needs a message a second later to confirm it. If the member falls silent instead, its earlier reading counts again.
+Meanwhile a leader whose own clock is behind marks its stamps as late.
+
+**Test.** `MajorityClock.ADeadMembersMessageThatWaitedOutAPauseDoesNotHoldTheTimeBack`.
