@@ -134,4 +134,22 @@ std::set<std::string> SourcesOf(const catalog::Catalog& catalog, std::string_vie
   return sources;
 }
 
+void CheckReaders(const catalog::Catalog& catalog, std::string_view ns,
+                  const collation::Collator* collator) {
+  const auto reads = [&](std::string_view reader, View view) {
+    try {
+      return SourcesOf(catalog, reader, {}, CollatorOf(view)).contains(std::string(ns));
+    } catch (const Error&) {
+      return false;  // It cannot be read as it is.
+    }
+  };
+  const std::string_view name = ns.substr(ns.find('.') + 1);
+  for (const auto& [reader, view] : catalog.views) {
+    if (reader == ns || view.bytes().find(name) == std::string_view::npos) continue;
+    if (CollatorOf(view) == collator || !reads(reader, view)) continue;
+    Fail(Code::kOptionNotSupportedOnView, "the view {} reads {}, and has another collation", reader,
+         ns);
+  }
+}
+
 }  // namespace underway::aggregate

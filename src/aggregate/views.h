@@ -31,4 +31,8 @@ const collation::Collator* DefaultCollator(const catalog::Catalog& catalog, std:
 std::set<std::string> SourcesOf(const catalog::Catalog& catalog, std::string_view ns,
                                 bson::View stages, const collation::Collator* collator);
 
+// Throws if a view that reads `ns` could no longer do so, once that is a view with this collation.
+void CheckReaders(const catalog::Catalog& catalog, std::string_view ns,
+                  const collation::Collator* collator);
+
 }  // namespace underway::aggregate

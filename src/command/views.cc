@@ -52,6 +52,7 @@ void DefineView(Call& call, std::optional<bson::Document> old) {
   const catalog::SetView change{request.Namespace(), old, definition.Finish()};
   call.CheckThen(open, [change, collator](Call& call) {
     ChangeCatalog(call, change, nullptr, [change, collator](catalog::Catalog catalog) {
+      aggregate::CheckReaders(catalog, change.ns, collator);
       catalog::Apply(catalog, change, 0);
       aggregate::CheckExpansion(catalog, change.ns, {}, collator);
     });

@@ -156,6 +156,19 @@ def test_a_view_has_only_its_own_collation(db):
         db.create_collection("mixed", viewOn="loose")
 
 
+@pytest.mark.parametrize(
+    "reader", [{"viewOn": "base"}, {"viewOn": "c", "pipeline": [{"$unionWith": "base"}]}]
+)
+def test_a_new_view_needs_the_collation_of_those_that_read_it(db, reader):
+    """KB1758"""
+    db.create_collection("top", **reader)
+    with refused(167):
+        db.create_collection("base", viewOn="c", collation=CASELESS)
+    db.create_collection("bas", viewOn="c", collation=CASELESS)
+    db.create_collection("base", viewOn="c")
+    assert list(db.top.find()) == []
+
+
 def test_merge_matches_by_the_collation_of_the_unique_index(db):
     db.c.insert_many([{"k": "A", "n": 1}, {"k": "b", "n": 2}, {"k": "B", "n": 3}])
     db.t.create_index("k", unique=True, collation=CASELESS)

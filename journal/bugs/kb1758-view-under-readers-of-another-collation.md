@@ -1,0 +1,11 @@
+# KB1758: a new view could differ in collation from the views that read it
+
+**Found by** a model-run tester of clients and connectors.
+
+**How it showed.** A view was dropped, and made again with a collation, while a second view was defined on it. A restore of the set's dump then failed, and so did a mirror.
+
+**Cause.** A new view was checked against what it reads, but not against the views that read it.
+
+**Fix.** It gets error 167, as on MongoDB. A pair that an earlier release accepted stays, and its upper view fails at each read until one of the two is made again.
+
+**Test.** `test_a_new_view_needs_the_collation_of_those_that_read_it`.
