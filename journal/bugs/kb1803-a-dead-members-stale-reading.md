@@ -1,8 +1,8 @@
-# KB1803: a dead member's delayed message held the set's time back
+# KB1803 and KB1804: a dead member's delayed message held the set's time back
 
 **Found by** a model-run tester of the archive's fixes.
 
-**How it showed.** A member with a slow clock was paused for 8 s, and another died 3 s into that. Once the first led, every restore had writes from up to 5 s after its time.
+**How it showed.** A member with a slow clock was paused for 8 s, and another died 3 s into that. Once the first led, every restore had writes from up to 5 s after its time. If instead the third member had the slow clock, dates were 5 s early and the archive stood still (KB1804).
 
 **Cause.** On waking, it read the dead member's last message, which made that clock look 5 s slow. Nothing replaced that reading, and it was the median.
 
