@@ -170,14 +170,19 @@ TEST_F(PipelineTest, AGroupThatSpillsMayShrinkItsValues) {
   EXPECT_EQ(Run(stages, {.sort_options = {30'000, spill}}), Run(stages));
 }
 
-// No other accumulator grows, which could hide a count that wraps around.
+// No other accumulator grows, which could hide a count that wraps around. With the second start,
+// each group's first value is empty. So the table later outgrows its memory, and its own groups get
+// their shorter values from disk.
 TEST_F(PipelineTest, AGroupThatSpillsMayOnlyShrink) {
-  const std::string stages = "[{'$group': {'_id': '$firm', 'last': {'$last': {'$substrBytes': ['" +
-                             std::string(2000, 'x') + "', '$_id', -1]}}}}]";
-  EXPECT_EQ(ThrownCode([&] { Run(stages, {.sort_options = {30'000, ""}}); }), 292);
-  const std::string spill = directory_.path();
-  EXPECT_THAT(Run(stages, {.sort_options = {30'000, spill}}),
-              testing::UnorderedElementsAreArray(Run(stages)));
+  for (const char* start : {"'$_id'", "{'$cond': [{'$lt': ['$_id', 500]}, 2000, '$_id']}"}) {
+    const std::string stages =
+        "[{'$group': {'_id': '$firm', 'last': {'$last': {'$substrBytes': ['" +
+        std::string(2000, 'x') + "', " + start + ", -1]}}}}]";
+    EXPECT_EQ(ThrownCode([&] { Run(stages, {.sort_options = {30'000, ""}}); }), 292);
+    const std::string spill = directory_.path();
+    EXPECT_THAT(Run(stages, {.sort_options = {30'000, spill}}),
+                testing::UnorderedElementsAreArray(Run(stages)));
+  }
 }
 
 TEST_F(PipelineTest, EachFacetHasTheWholeMemoryOfAGroup) {
