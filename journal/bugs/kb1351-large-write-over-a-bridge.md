@@ -8,6 +8,6 @@
 
 **Fix.** They count for each member behind it too, until nothing has committed for a minute, since the second hop may be broken.
 
-**Test.** `Health.EntriesThatReachABridgeAreProgressForAMinute`.
+**Test.** `Health.EntriesThatReachABridgeAreProgressForAMinute`, and `test_a_large_write_over_a_narrow_bridge_keeps_the_leader`.
 
 **Cost.** A second hop that loses only entries can keep its leader for up to a minute, while entries keep flowing to the bridge.

@@ -48,6 +48,26 @@ def test_a_leader_reaches_the_members_that_it_is_cut_off_from_through_another(ma
     assert status(leader)["term"] == term
 
 
+@pytest.mark.timed
+def test_a_large_write_over_a_narrow_bridge_keeps_the_leader(make_set):
+    """KB1351"""
+    members = start(make_set(5, start=False))
+    leader = members.leader()
+    bridge, spare, *far = members.followers()
+    fault(leader, "narrow")
+    bridge.restart()
+    members.wait_until_healthy()
+    cut_off(leader, far)
+    for member in far:
+        await_log(leader, f"the link with {member.address} is down")
+        member.wait_until_serving()
+    members.new_client(w=5).shop.scans.insert_one({})
+    term = status(leader)["term"]
+    spare.kill()  # Every majority now needs a member behind the bridge.
+    leader.new_client(retryWrites=False).shop.scans.insert_one({"image": os.urandom(1 << 20)})
+    assert status(leader)["term"] == term
+
+
 @pytest.mark.parametrize("slow", ["leader", "bridge"])
 def test_the_bridge_may_be_late_with_an_index(make_set, slow):
     members = start(make_set(3, start=False))

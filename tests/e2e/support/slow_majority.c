@@ -1,6 +1,7 @@
 // Preloaded into a member. While the folder FAULTS holds a file "slow", each sync takes 0.8 s.
 // While it holds "hung", none ends.
 // While it holds a file named for a port, no new connection reaches that port.
+// While it holds "narrow", each new connection sends 256 KiB a second.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <netinet/in.h>
@@ -33,6 +34,8 @@ int connect(int fd, const struct sockaddr* address, socklen_t size) {
       errno = EHOSTUNREACH;
       return -1;
     }
+    const unsigned rate = 256 << 10;
+    if (Has("narrow")) setsockopt(fd, SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
   }
   return syscall(SYS_connect, fd, address, size);
 }
