@@ -56,7 +56,7 @@ considered, but they cannot separate alike keys, and a compaction would drop the
 
 Letting a round of the merge run on while its keys are long was tried, on 100 values of 15 MB. Peaks went from 511 to 505 MiB where they differ at their start, and from 1,021 to 699 MiB
 where they differ at their end. It was not kept: it gives up checkpoints, and every index still needs a table. Two such values under 12 indexes took 2.3 GiB to build and 1.6 GiB at the next
-start, and `tests/known/test_jobs.py` shows a smaller case. A bound needs a format that keeps long keys out of RocksDB.
+start, and `tests/known/test_old_long_keys.py` shows a smaller case. A bound needs a format that keeps long keys out of RocksDB.
 
 **Test.** `StoreTest.ATableHoldsALongKeyOnlyInItsData`. None covers the rule for ending a table, which takes gigabytes to show.
 
