@@ -22,6 +22,12 @@ constexpr int64_t kLookAheadMs = 3'600'000;
        FormatInstant(time_ms), FormatInstant(until_ms));
 }
 
+// A clock that has gone back, and then leaps over the stamps that stood, may have been slow. A time
+// in that leap may then lie anywhere since it went back.
+bool LeapsFromSetback(int64_t clock_ms, int64_t stood_ms, int64_t next_ms) {
+  return clock_ms < stood_ms - 2 * kSkewMs && next_ms - clock_ms > kTwoTicksMs;
+}
+
 // The places where the set's clock passed one time. Any stretch of the log may be the one whose
 // clock was right, so a place is certain only if no other stretch or outage can hold that time.
 class Crossings {
@@ -30,22 +36,31 @@ class Crossings {
       : time_ms_(time_ms),
         may_be_in_freeze_(may_be_in_freeze),
         last_(base.point.position),
-        clock_ms_(base.time_ms) {}
+        clock_ms_(base.time_ms),
+        latest_ms_(base.time_ms) {}
 
   void Add(const ClockReading& reading) {
     if (reading.position <= last_) return;  // Slices overlap.
     last_ = reading.position;
     const bool follows_late = std::exchange(late_, reading.late);
     if (reading.setback_ms || !late_) unconfirmed_ms_ = late_ ? reading.setback_ms : std::nullopt;
-    if (late_) return;
+    const int64_t before_ms = std::exchange(latest_ms_, std::max(latest_ms_, reading.stamp_ms));
+    if (late_) {
+      // Late stamps go on while a leader hears of a setback, so the time may have been here.
+      in_doubt_ |= before_ms < time_ms_ && time_ms_ <= latest_ms_ &&
+                   latest_ms_ - before_ms <= kLongestStepMs;
+      return;
+    }
     const int64_t stood_ms = std::exchange(stamp_ms_, reading.stamp_ms);
     const int64_t now_ms =
         reading.setback_ms.value_or(stood_ms == stamp_ms_ ? clock_ms_ : stamp_ms_);
-    const Step step{.ms = now_ms - clock_ms_,
-                    .follows_late = follows_late,
-                    .may_be_outage = follows_late || reading.term != term_,
-                    .ends_setback = now_ms >= stood_ms - kTwoTicksMs &&
-                                    now_ms - clock_ms_ <= setback_ms_ + kTwoTicksMs};
+    const Step step{
+        .ms = now_ms - clock_ms_,
+        .follows_late = follows_late,
+        .may_be_outage = follows_late || reading.term != term_,
+        .ends_setback =
+            now_ms >= stood_ms - kTwoTicksMs && now_ms - clock_ms_ <= setback_ms_ + kTwoTicksMs,
+        .leaps_from_setback = now_ms > stood_ms && LeapsFromSetback(clock_ms_, stood_ms, now_ms)};
     if (clock_ms_ < time_ms_ && time_ms_ <= now_ms) Cross(step);
     if (step.ms < -kSkewMs) GoBack(step);
     if (step.ms > kLongestStepMs) {
@@ -85,12 +100,13 @@ class Crossings {
     bool follows_late = false;
     bool may_be_outage = false;  // Otherwise at most kLongestStepMs have really passed.
     bool ends_setback = false;   // And goes no further.
+    bool leaps_from_setback = false;
   };
 
   void Cross(const Step& step) {
     const bool shows = step.ms <= kLongestStepMs;
     if (shown_.empty()) {
-      in_doubt_ |= unproved_jump_ms_.has_value() || step.follows_late;
+      in_doubt_ |= unproved_jump_ms_.has_value() || step.follows_late || step.leaps_from_setback;
       if (!shows) unproved_jump_ms_ = step.may_be_outage || may_be_in_freeze_ ? kOutage : step.ms;
       if (!shows && skipped_.empty()) skipped_to_ms_ = clock_ms_ + step.ms;
       shown_after_jump_ = jumped_;
@@ -119,6 +135,7 @@ class Crossings {
   const bool may_be_in_freeze_;
   Position last_;
   int64_t clock_ms_;
+  int64_t latest_ms_;  // Of all stamps, also late ones.
   int64_t stamp_ms_ = 0;
   Term term_ = 0;
   // A step over the time was an outage, unless one leader made it with no pause, and a setback of
@@ -159,12 +176,9 @@ Passage PassageOf(SliceSpan log, const ReadClock& read, int64_t time_ms) {
   return passage;
 }
 
-// A clock that has gone back, and then leaps over the stamps that stood, may have been slow. A time
-// in that leap may then lie anywhere since it went back.
 void RequireNoLeapFromSetback(const Passage& passage, int64_t time_ms) {
   const auto& [before, after] = passage;
-  if (before && after && before->clock_ms() < before->stamp_ms - 2 * kSkewMs &&
-      after->stamp_ms - before->clock_ms() > kTwoTicksMs) {
+  if (before && after && LeapsFromSetback(before->clock_ms(), before->stamp_ms, after->stamp_ms)) {
     FailForSetback(time_ms, after->stamp_ms);
   }
 }

@@ -441,7 +441,6 @@ def test_slow_clocks_are_found_in_a_log_that_was_fetched_later(make_set, tmp_pat
         shift_clock(member, 0)
     with Archive(tmp_path / "archive", members.start().uri) as archive:
         write_for(members, 1)
-        before = archive.reach()
         archive.kill()
         write_for(members, 1)
         slow = [members.followers()[0], members.leader()][: size - 1]
@@ -449,6 +448,7 @@ def test_slow_clocks_are_found_in_a_log_that_was_fetched_later(make_set, tmp_pat
             shift_clock(member, -3600)
         write_for(members, 5)
         during = instant()
+        members.client.shop.notes.insert_one({"_id": "in the spell"})
         write_for(members, 2)
         for member in slow:
             shift_clock(member, 0)
@@ -458,5 +458,12 @@ def test_slow_clocks_are_found_in_a_log_that_was_fetched_later(make_set, tmp_pat
     assert error in archive.refusal(during)
     status = archive.status()
     assert not lists(status, during)
-    assert lists(status, before)
     assert status["doubts"] == archive.status("verify")["doubts"]
+    [start] = [
+        doubt["from"] for doubt in status["doubts"] if doubt["from"] <= during <= doubt["to"]
+    ]
+    if size == 3 and start == status["earliest"]:
+        return  # The leap came after late stamps, so it may have been an outage over all times.
+    last = datetime.datetime.fromisoformat(start) - datetime.timedelta(milliseconds=1)
+    restored = archive.restore(make_set, last.isoformat(timespec="milliseconds"))
+    assert "in the spell" not in notes(restored)

@@ -96,6 +96,27 @@ TEST_F(SetbackTest, ALeapFromASetbackInTheMidstOfASliceIsRefused) {
   EXPECT_NO_THROW(LastBefore(119'500));
 }
 
+TEST_F(SetbackTest, ATimeThatLateStampsShowedBeforeASetbackIsRefused) {
+  Log(110'400, {}, /*late=*/true);
+  Log(110'800, {}, /*late=*/true);
+  for (int64_t ms = 105'000; ms < 110'800; ms += 500) Log(110'800, ms);
+  Log(111'000);
+  Log(112'000);
+  EXPECT_THROW(LastBefore(110'200), Error);
+  EXPECT_THROW(LastBefore(110'800), Error);
+  EXPECT_NO_THROW(LastBefore(111'500));
+}
+
+TEST_F(SetbackTest, ATimeBeforeLateStampsThatASlowClockLeaptOverIsRefused) {
+  Log(120'000, {}, /*late=*/true);  // After an outage.
+  Log(120'000, 50'000);
+  Log(120'000, 51'000);
+  Log(128'000);
+  Log(129'000);
+  EXPECT_THROW(LastBefore(115'000), Error);
+  EXPECT_NO_THROW(LastBefore(128'500));
+}
+
 TEST_F(SetbackTest, AnOutageJustAfterTheSkewOfANewLeaderIsRestored) {
   Log(110'000, 109'600);
   Log(110'000, 100'000, /*late=*/true);
