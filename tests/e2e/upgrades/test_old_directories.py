@@ -23,6 +23,7 @@ DIRECTORIES = [
     ("format-1-release-0.5.1", 1),
     ("format-2-release-0.5.2", 2),
     ("format-2-release-0.6.0", 2),
+    ("format-1-release-0.6.1", 1),
 ]
 
 
