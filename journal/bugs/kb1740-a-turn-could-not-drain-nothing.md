@@ -13,4 +13,4 @@
 **Cost.** A collection that grows by hundreds of MiB needs up to about 190 MiB more for a turn.
 
 **The tester's script** no longer leaves the member aside, but takes another way. The larger figure is also enough to begin beside the old copy. That copy ran out of room at 88%, and the member served and asked for 177 MiB more.
-When it was given each figure that it named, the copy took that room as it went on, so it asked 18 more times, for 744 MiB in all, and then ended. So the note's figure is too low for a copy that has begun. That was not mended.
+When it was given each figure that it named, the copy took that room as it went on, so it asked 18 more times, for 744 MiB in all, and then ended. That was before the fix of [KB1745](kb1745-a-copy-began-that-could-not-fit.md), which asks for more before such a copy begins.

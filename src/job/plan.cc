@@ -169,6 +169,17 @@ uint64_t ReplayBytes(const DiskRoom& room, uint64_t growth) {
   return std::min((room.compaction_bytes + growth) / 4, kMostReplayBytes);
 }
 
+// By how much new tables of that size raise the need of compactions.
+uint64_t CompactionGrowth(const DiskRoom& room, uint64_t tables) {
+  return std::min(tables, Beyond(kGrownReserveBytes, room.compaction_bytes));
+}
+
+// A member that takes inserts must still take them after its turn, since nothing would undo that.
+uint64_t LackForInserts(const DiskRoom& room, uint64_t growth) {
+  if (room.write_bytes == 0) return 0;
+  return Beyond(growth + CompactionGrowth(room, growth), room.write_bytes);
+}
+
 class Planner {
  public:
   Planner(const store::Snapshot& snapshot, const PlanInputs& inputs)
@@ -418,12 +429,6 @@ class Planner {
   // Estimates err low, and the store's reserve grows with the tables that jobs add.
   static uint64_t Slack(uint64_t claims) { return claims / 4; }
 
-  // By how much a new copy of that size raises the need of compactions.
-  uint64_t CompactionGrowth(uint64_t copy) const {
-    const uint64_t now = inputs_.room.compaction_bytes;
-    return std::min(copy, std::max(now, kGrownReserveBytes) - now);
-  }
-
   // The collection's tables then leave the store, and need no room for compactions.
   uint64_t LackInPlace(const store::CollectionView& collection, const Work& work) const {
     const uint64_t live = LiveBytes(collection);
@@ -431,7 +436,9 @@ class Planner {
     const uint64_t to_copy = std::max(UnfreedBytes(collection), live / 6) + kInPlaceSlackBytes +
                              Beyond(inputs_.room.compaction_bytes, live);
     const uint64_t to_replay = ReplayBytes(inputs_.room, growth) + kInPlaceSlackBytes / 2;
-    return Beyond(growth + std::max(to_copy, to_replay), inputs_.room.in_place_bytes);
+    // With some slack, so that it does not turn back at the first write.
+    return std::max(Beyond(growth + std::max(to_copy, to_replay), inputs_.room.in_place_bytes),
+                    LackForInserts(inputs_.room, growth + growth / 16));
   }
 
   bool MayRelease() const {
@@ -462,7 +469,7 @@ class Planner {
     if (inputs_.copying) return kCopying;
     if (!unfinished.begun && migration) {
       claim = PeakBytes(collection, work, *inputs_.sizes);
-      needed += CompactionGrowth(live) + claim;
+      needed += CompactionGrowth(inputs_.room, live + inputs_.sizes->Growth(collection)) + claim;
     } else if (!unfinished.begun) {
       const BuildBytes bytes = BytesToBuild(collection, work.job);
       claim = bytes.shared;
@@ -536,6 +543,7 @@ Plan MakePlan(const store::Snapshot& snapshot, const PlanInputs& inputs) {
 bool StillFitsInPlace(const store::CollectionView& collection, const Work& work, CopySizes& sizes,
                       const DiskRoom& room) {
   const uint64_t growth = GrowthToCome(collection, work, sizes);
+  if (LackForInserts(room, growth) > 0) return false;
   return std::max(UnfreedBytes(collection), ReplayBytes(room, growth)) + growth +
              kInPlaceSlackBytes / 4 <=
          room.in_place_bytes;

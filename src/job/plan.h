@@ -79,7 +79,8 @@ struct DiskRoom {
         .before_switch_bytes = ledger.RoomBeforeSwitch(/*at_best=*/true),
         .in_place_bytes = ledger.RoomInPlace(/*at_best=*/true),
         .keeps_begun = ledger.RoomAtBest(runtime::Claim::kBegunJobs) > 0 || ledger.spares_jobs(),
-        .compaction_bytes = ledger.need(runtime::Claim::kCompactions)};
+        .compaction_bytes = ledger.need(runtime::Claim::kCompactions),
+        .write_bytes = ledger.RoomAtBest(runtime::Claim::kWrites)};
   }
 
   uint64_t bytes = uint64_t{1} << 50;
@@ -87,6 +88,7 @@ struct DiskRoom {
   uint64_t in_place_bytes = 0;
   bool keeps_begun = true;
   uint64_t compaction_bytes = 0;
+  uint64_t write_bytes = 0;  // Above the line for inserts.
 };
 
 // How this member stands in its set. See step_aside.h.

@@ -402,6 +402,25 @@ TEST_F(InPlaceTest, ATurnLeavesRoomForTheSweepsOfTheGrownStore) {
   EXPECT_TRUE(TightPlan().unfinished[job].wants_aside);
 }
 
+TEST_F(InPlaceTest, NoWayTakesTheRoomThatInsertsNeedInTheGrownStore) {
+  constexpr uint64_t kGrowth = 500 << 20;
+  Load(100);
+  const catalog::JobId job = StartMigration(kFormat2);
+  sizes_->SetMeasured(View(), kGrowth);
+  const auto room = [](uint64_t free) {
+    return DiskRoom{.bytes = free - (160 << 20), .in_place_bytes = free, .write_bytes = free};
+  };
+  const auto plan = [&](uint64_t free) {
+    return MakePlan(*db_->Current(), {.room = room(free), .standing = standing_, .sizes = sizes_});
+  };
+  // The growth fits either way, but not with the compactions of its tables.
+  EXPECT_THAT(plan(900 << 20).work, IsEmpty());
+  EXPECT_THAT(plan(900 << 20).unfinished[job].note, HasSubstr("more it migrates in place"));
+  EXPECT_FALSE(StillFitsInPlace(View(), {.kind = Work::Kind::kMigrate}, *sizes_, room(900 << 20)));
+  EXPECT_EQ(plan(1100 << 20).work.at(0).way, Way::kInPlace);
+  EXPECT_EQ(plan(1200 << 20).work.at(0).way, Way::kBeside);
+}
+
 TEST_F(InPlaceTest, AReplayOfNothingNeedsNoRoom) {
   Load(100);
   StartMigration(kFormat2);
