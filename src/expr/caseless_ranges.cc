@@ -78,8 +78,22 @@ std::string_view TextOf(bson::Value value) {
   return value.is(Type::kString) ? value.AsString() : std::string_view();
 }
 
-// In the forms of a filter, an expression and a JSON Schema, at any depth.
-void ForEachTooWide(bson::View document, void (*visit)(std::string_view pattern)) {
+bool HasFields(bson::Value value) { return value.is(Type::kDocument) || value.is(Type::kArray); }
+
+// Whether an expression in it takes its pattern or its options from another expression.
+bool ComputesPatterns(bson::View document) {
+  return std::ranges::any_of(document, [&](const bson::Element& field) {
+    const bool computed = HasFields(field.value) || TextOf(field.value).starts_with('$');
+    const bool of_pattern =
+        field.name == "regex" || (field.name == "options" && !document["regex"].missing());
+    return (of_pattern && computed) ||
+           (HasFields(field.value) && ComputesPatterns(field.value.AsView()));
+  });
+}
+
+// In the forms of a filter, an expression and a JSON Schema, at any depth. With `any_text`, each
+// string may end up as a caseless pattern.
+void ForEachTooWide(bson::View document, bool any_text, void (*visit)(std::string_view pattern)) {
   for (const auto& [name, value] : document) {
     std::string_view pattern;
     std::string_view options;
@@ -87,13 +101,15 @@ void ForEachTooWide(bson::View document, void (*visit)(std::string_view pattern)
       pattern = value.RegexPattern();
       options = value.RegexOptions();
     }
-    if (name == "$regex" || name == "regex" || name == "pattern") {
+    if (any_text || name == "$regex" || name == "regex" || name == "pattern") {
       if (pattern.empty()) pattern = TextOf(value);
-      if (options.empty()) options = TextOf(document[name == "$regex" ? "$options" : "options"]);
+      if (options.empty() && !any_text) {
+        options = TextOf(document[name == "$regex" ? "$options" : "options"]);
+      }
     }
-    if (IsTooWide(pattern, options)) visit(pattern);
+    if (IsTooWide(pattern, any_text ? "i" : options)) visit(pattern);
     if (IsTooWide(name, "")) visit(name);  // Of patternProperties.
-    if (value.is(Type::kDocument) || value.is(Type::kArray)) ForEachTooWide(value.AsView(), visit);
+    if (HasFields(value)) ForEachTooWide(value.AsView(), any_text, visit);
   }
 }
 
@@ -106,11 +122,12 @@ void CheckCaselessRanges(std::string_view pattern, std::string_view options, Cod
 }
 
 void CheckNewPatterns(bson::View definition) {
-  ForEachTooWide(definition, [](std::string_view) { FailTooWide(Code{51091}); });
+  ForEachTooWide(definition, ComputesPatterns(definition),
+                 [](std::string_view) { FailTooWide(Code{51091}); });
 }
 
 void ExemptStoredPatterns(bson::View definition) {
-  ForEachTooWide(definition, [](std::string_view pattern) {
+  ForEachTooWide(definition, ComputesPatterns(definition), [](std::string_view pattern) {
     const std::lock_guard lock(exempt_mutex);
     Exempt().emplace(pattern);
   });

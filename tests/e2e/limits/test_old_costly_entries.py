@@ -231,6 +231,28 @@ def test_a_stored_view_keeps_its_wide_ranges(make_set, release_0_6_0):
         shop.create_collection("new", viewOn="c", pipeline=[stage])
 
 
+def test_a_stored_validator_keeps_a_wide_pattern_that_it_only_passes_on(make_set, release_0_6_0):
+    """KB1811"""
+    members = start_old(make_set, release_0_6_0)
+    wide = [f"^{letter}?" + r"[a-z\x{a0}-\x{10ffff}]?" * 50 + "$" for letter in "abc"]
+
+    def matches(regex):
+        return {"$regexMatch": {"input": "$s", "regex": regex, "options": "i"}}
+
+    rules = {
+        "literal": matches({"$literal": Regex(wide[0])}),
+        "cond": matches({"$cond": ["$other", "^$", wide[1]]}),
+        "let": {"$let": {"vars": {"pattern": wide[2]}, "in": matches("$$pattern")}},
+    }
+    for name, rule in rules.items():
+        members.client.shop.create_collection(name, validator={"$expr": rule})
+    shop = upgrade(members, lambda member: member.stop()).client.shop
+    for name, rule in rules.items():
+        shop[name].insert_one({"s": "OK"})
+        with pytest.raises(OperationFailure, match="caseless ranges"):
+            shop.create_collection("new", validator={"$expr": rule})
+
+
 def test_a_new_validator_cannot_bring_in_wide_ranges(db):
     """KB1750"""
     pattern = "^" + r"[a-z\x{a0}-\x{10ffff}]?" * 50 + "new$"
