@@ -9,3 +9,5 @@
 **Fix.** It gets error 167, as on MongoDB. A pair that an earlier release accepted stays, and its upper view fails at each read until one of the two is made again.
 
 **Test.** `test_a_new_view_needs_the_collation_of_those_that_read_it`.
+
+**KB1821.** A model-run tester found that this check ran first, so a name that was taken gave error 167 in place of 48. It now runs last, and the same test shows that.

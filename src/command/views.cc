@@ -51,10 +51,11 @@ void DefineView(Call& call, std::optional<bson::Document> old) {
   if (collator != nullptr) definition.Add("collation", collation::SpecOf(collator));
   const catalog::SetView change{request.Namespace(), old, definition.Finish()};
   call.CheckThen(open, [change, collator](Call& call) {
-    ChangeCatalog(call, change, nullptr, [change, collator](catalog::Catalog catalog) {
-      aggregate::CheckReaders(catalog, change.ns, collator);
+    ChangeCatalog(call, change, nullptr, [change, collator](const catalog::Catalog& before) {
+      catalog::Catalog catalog = before;
       catalog::Apply(catalog, change, 0);
       aggregate::CheckExpansion(catalog, change.ns, {}, collator);
+      aggregate::CheckReaders(before, change.ns, collator);
     });
   });
 }

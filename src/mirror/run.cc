@@ -225,8 +225,9 @@ class Runner {
       behind_.reset();
     } else if (control_.stage == Stage::kComparing && IsKeptBehind(lag_ms)) {
       return GiveUp(fmt::format(
-          "{} is replaced so often that the mirror does not catch up. Stop the program that "
-          "replaces it, or raise --max-pause-seconds",
+          "{} is replaced so often that the mirror does not catch up, or other writes keep it "
+          "behind. Stop the program that replaces it, wait for those writes to end, or raise "
+          "--max-pause-seconds",
           copier_.last_replaced()));
     }
     const bool settled =

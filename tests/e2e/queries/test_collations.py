@@ -167,6 +167,8 @@ def test_a_new_view_needs_the_collation_of_those_that_read_it(db, reader):
     db.create_collection("bas", viewOn="c", collation=CASELESS)
     db.create_collection("base", viewOn="c")
     assert list(db.top.find()) == []
+    with refused(48):  # KB1821
+        db.command("create", "base", viewOn="c", collation=CASELESS)
 
 
 def test_merge_matches_by_the_collation_of_the_unique_index(db):
