@@ -24,6 +24,7 @@ namespace {
 constexpr auto kFollowerWait = std::chrono::seconds(1);
 constexpr std::chrono::seconds kElectionWait{10};
 constexpr std::chrono::milliseconds kElectionPoll{5};
+constexpr std::chrono::seconds kClockWait{5};  // A leader that hears nobody has resigned by then.
 // A driver closes a connection before it retries what that carried, but the news may come later.
 constexpr std::chrono::seconds kCloseWait{1};
 constexpr std::chrono::milliseconds kClosePoll{10};
@@ -207,7 +208,11 @@ void AdmitWrite(Call& call) {
       call.request().command->name == "findAndModify") {
     throw wire::NoRoomError();
   }
-  if (!HoldsOffHandover(call)) return call.WakeAt(Clock::now() + kElectionPoll, AdmitWrite);
+  // A date from before a freeze could make the document expire at once.
+  const bool awaits_time =
+      call.member().replica().clock().MayHaveThawed() && Clock::now() < call.started() + kClockWait;
+  if (awaits_time || !HoldsOffHandover(call))
+    return call.WakeAt(Clock::now() + kElectionPoll, AdmitWrite);
   CheckWriteConcern(call);
   call.Execute();
 }

@@ -158,6 +158,12 @@ int64_t MajorityClock::StampMillis(int64_t last_ms, int64_t elapsed_ms, LocalTim
   return std::max(reached_ms, std::min(NowMillis(now), last_ms + 2 * elapsed_ms));
 }
 
+// The first readings may have waited in a queue.
+bool MajorityClock::MayHaveThawed(LocalTime now) const {
+  return (HasLeapt(now, own_) || backed_at_ms_ < leapt_at_ms_ + kToleranceMs) &&
+         ReachedMillis(now) < now.wall_ms;
+}
+
 // Slow messages make the others' clocks look slow, by up to a round trip.
 bool MajorityClock::MayBeLate(int64_t stamp_ms, LocalTime now) const {
   const bool delayed =
@@ -166,10 +172,7 @@ bool MajorityClock::MayBeLate(int64_t stamp_ms, LocalTime now) const {
   const bool outdated = now.steady_ms < doubted_until_ms_ && now_ms > now.wall_ms;
   // The ceiling also holds `now_ms` back, if this member's own clock is slow.
   const int64_t likely_ms = std::max(now_ms, now.steady_ms + earliest_median_);
-  // If its own clock leaps, all the machines may have been frozen, with their steady clocks. Only
-  // later readings tell that from a wrong clock, and the first ones may have waited in a queue.
-  const bool thawed = stamp_ms < now.wall_ms - kToleranceMs &&
-                      (HasLeapt(now, own_) || backed_at_ms_ < leapt_at_ms_ + kToleranceMs);
+  const bool thawed = stamp_ms < now.wall_ms - kToleranceMs && MayHaveThawed(now);
   return !known_ || delayed || outdated || thawed || likely_ms > stamp_ms + kToleranceMs;
 }
 

@@ -54,6 +54,25 @@ def test_a_leader_with_a_wrong_clock_expires_only_what_is_old(make_set, shift, j
         assert now.timestamp() - 60 < stamp.time < time.time() + 2
 
 
+def test_a_write_after_a_freeze_of_all_machines_has_no_date_from_before_it(make_set):
+    """KB1823. Their steady clocks miss a freeze, so their wall clocks seem to leap."""
+    members = make_set(3, start=False)
+    for member in members.members:
+        shift_clock(member, 0)
+    drafts = members.start().client.shop.drafts
+    drafts.insert_one({"_id": 0})
+    for days in range(1, 6):
+        for member in members.members:
+            member.pause()
+        for member in members.members:
+            shift_clock(member, days * DAY)
+        for member in members.members:
+            member.resume()
+        drafts.update_one({}, {"$currentDate": {"saved": True}})
+        saved = drafts.find_one()["saved"].replace(tzinfo=datetime.UTC)
+        assert abs(saved.timestamp() - time.time() - days * DAY) < DAY / 24
+
+
 @pytest.mark.parametrize("attempt", range(6))
 def test_a_founder_with_a_fast_clock_hears_its_voters_clocks_first(make_set, attempt):
     members = make_set(3, start=False)
