@@ -20,5 +20,4 @@ the pause unrestorable, since that write arrives late and looks like a fall. A r
 
 **Test.** `ClockWitnessTest.AnEntryFromBeforeTheFallDoesNotPassIt`.
 
-**Still open in a set of three (KB1805).** A later tester put three clocks right by 6 s in a pause of 5.5 to 6.5 s. In 2 runs of 9, a restore into the pause exited with 0 and lacked up to 163 acknowledged writes. Pauses of 3 and 8 s, kills,
-and a set of one were right or refused. The cause was not traced, and no fix was tried. It does not repeat steadily, so it has no expected failure of its own.
+A set of three had one more cause, [KB1805](kb1805-a-fall-told-after-its-outage.md).

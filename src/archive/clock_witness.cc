@@ -39,7 +39,10 @@ std::optional<ClockWitness::Step> ClockWitness::StepTo(const raft::Entry& entry)
 
 std::vector<Doubt> ClockWitness::Watch(const Batch& batch) {
   std::vector<Doubt> doubts;
-  std::vector<Step> outages;
+  std::vector<Outage> outages = std::exchange(unjudged_, {});
+  std::erase_if(outages, [&](const Outage& each) {
+    return !batch.set_ms || each.read_ms + kStaleMs < batch.asked_ms;
+  });
   bool has_time = false, is_broken = false;
   for (const raft::Entry& entry : batch.entries) {
     const std::optional<Step> step = StepTo(entry);
@@ -50,7 +53,7 @@ std::vector<Doubt> ClockWitness::Watch(const Batch& batch) {
     is_broken |= step->may_be_outage || step_ms < 0 || step_ms > kLongestStepMs;
     if (step_ms > 2 * kToleranceMs) leap_ = *step;
     if (step->may_be_outage) {
-      outages.push_back(*step);
+      outages.push_back({*step, batch.answered_ms});
     } else if (offset_ms_ && step_ms > kLongestStepMs && offset_ms - *offset_ms_ < step_ms / 2) {
       // It was a freeze, or a jump that is read late. Both are allowed for.
       doubts.push_back({{step->from_ms + 1, step->to_ms}, Doubt::kFreeze});
@@ -65,11 +68,12 @@ std::vector<Doubt> ClockWitness::Watch(const Batch& batch) {
   const int64_t set_ms = batch.set_ms.value_or(clock_ms_);
   Measure(batch, set_ms);
   fall_.is_logged |= fall_.ms != 0 && is_broken;
-  for (const Step& outage : outages) {
+  if (fall_.ms == 0 && batch.set_ms) unjudged_ = outages;
+  for (const auto& [outage, read_ms] : outages) {
     // The first step has no beginning, and one that ends in the future came before the fall.
     if (outage.from_ms == 0 || outage.to_ms > set_ms + kToleranceMs) continue;
     // Delayed messages can make a member tell too early a time, so the log must bear the fall out.
-    const int64_t most_fallen_ms = fall_.from_offset_ms - (outage.to_ms - batch.answered_ms);
+    const int64_t most_fallen_ms = fall_.from_offset_ms - (outage.to_ms - read_ms);
     if (fall_.ms == 0 || most_fallen_ms <= kToleranceMs) continue;
     const int64_t fell_ms = std::min(fall_.ms, most_fallen_ms + kToleranceMs);
     const Range times{outage.from_ms - fell_ms + 1, std::min(outage.from_ms, outage.to_ms)};

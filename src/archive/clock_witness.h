@@ -24,6 +24,11 @@ class ClockWitness {
     bool may_be_outage = false;
   };
 
+  struct Outage {
+    Step step;
+    int64_t read_ms = 0;  // By the steady clock.
+  };
+
   // The set's clock has gone back, at a place that the log may not have come to yet.
   struct Fall {
     int64_t ms = 0;
@@ -60,6 +65,9 @@ class ClockWitness {
   // The set's clock has been at least this far ahead of the steady one.
   std::optional<int64_t> offset_ms_;
   Fall fall_;
+  // Read lately, with no fall known. A member that has just woken may still tell the time that its
+  // clock would have without one.
+  std::vector<Outage> unjudged_;
   Step leap_;  // The last step that is longer than an idle set's.
   std::vector<Provisional> provisional_;
   std::vector<Doubt> refuted_;

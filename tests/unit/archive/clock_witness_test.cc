@@ -91,6 +91,24 @@ TEST_F(ClockWitnessTest, NorDoesOneThatLooksCurrentSinceThePauseWasAsLongAsTheFa
   EXPECT_EQ(Read(6100, 100'100, /*has_entry=*/true).size(), 1);
 }
 
+TEST_F(ClockWitnessTest, AFallThatIsToldOnlyAfterItsOutageIsBlamedOnItOnce) {
+  EXPECT_TRUE(Read(6500, 106'500, /*has_entry=*/true, 100'500).empty());
+  const std::vector<Doubt> doubts = Read(6525, 100'525, /*has_entry=*/false);
+  ASSERT_EQ(doubts.size(), 1);
+  EXPECT_EQ(doubts[0].times, (Range{94'001, 100'000}));
+  EXPECT_TRUE(Read(6550, 100'550, /*has_entry=*/false).empty());
+}
+
+TEST_F(ClockWitnessTest, AFallAfterAnOutageThatEndedOnTimeIsNotBlamedOnIt) {
+  Read(6500, 106'500, /*has_entry=*/true);
+  EXPECT_TRUE(Read(9500, 106'600, /*has_entry=*/false).empty());
+}
+
+TEST_F(ClockWitnessTest, NorIsOneThatComesLongAfterAnOutageThatWasReadLate) {
+  Read(20'000, 120'000, /*has_entry=*/true, 106'500);
+  EXPECT_TRUE(Read(26'000, 120'100, /*has_entry=*/false).empty());
+}
+
 TEST_F(ClockWitnessTest, AStaleTimeOfAPausedMemberIsNotBlamedOnTheNextOutage) {
   elects_ = false;
   Read(3000, 100'100, /*has_entry=*/true);
