@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "archive/instant.h"
+#include "base/logging.h"
 
 namespace underway::archive {
 namespace {
@@ -183,6 +184,16 @@ void RequireNoLeapFromSetback(const Passage& passage, int64_t time_ms) {
   }
 }
 
+// Damage to a later slice costs no earlier time, unless its name says that the stamps stood there.
+std::span<const ClockReading> ReadAhead(const ReadClock& read, const Slice& slice,
+                                        bool stands) try {
+  return read(slice);
+} catch (const Error& error) {
+  if (stands) throw;
+  LogWarning("{}, so it is not searched for a setback", error.what());
+  return {};
+}
+
 bool IsNoted(const std::vector<Doubt>& notes, int64_t time_ms, Doubt::Kind kind) {
   return std::ranges::any_of(notes, [&](const Doubt& note) {
     return note.kind == kind && note.times.earliest_ms <= time_ms &&
@@ -239,7 +250,7 @@ std::optional<Position> LastBeforeSetbackTime(const std::vector<Doubt>& notes, c
     int64_t stamp_ms = TimeBefore(base, log, i);  // The last that was exact.
     const bool stands = i > 0 && stamp_ms == log[i]->time_ms;
     bool has_exact_stamp = false;
-    for (const ClockReading& reading : read(*log[i])) {
+    for (const ClockReading& reading : ReadAhead(read, *log[i], stands)) {
       has_exact_stamp |= !reading.late;
       if (!reading.late) stamp_ms = reading.stamp_ms;
       const std::optional<int64_t> setback = reading.setback_ms;

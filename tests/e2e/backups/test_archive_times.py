@@ -467,3 +467,38 @@ def test_slow_clocks_are_found_in_a_log_that_was_fetched_later(make_set, tmp_pat
     last = datetime.datetime.fromisoformat(start) - datetime.timedelta(milliseconds=1)
     restored = archive.restore(make_set, last.isoformat(timespec="milliseconds"))
     assert "in the spell" not in notes(restored)
+
+
+def slices_after_a_pause(make_set, tmp_path):
+    """An archive, a time before a pause, the slice whose time stands in that, and the next."""
+    members = make_set(1)
+    [member] = members.members
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        members.client.shop.notes.insert_one({"_id": 1})
+        before = archive.reach()
+        archive.reach()
+        member.pause()
+        time.sleep(5)
+        member.resume()
+        archive.reach()
+        archive.reach()
+    files = archive.files("slices")
+    times = [int(file.name.split("-")[0], 16) for file in files]
+    after = max(i for i in range(1, len(files)) if times[i] - times[i - 1] >= 5000)
+    standing = [files[i] for i in range(after) if times[i] == times[after - 1]]
+    last = max(standing, key=lambda file: int(file.name.split("-")[2], 16))
+    return archive, before, last, files[after]
+
+
+def damage(file):
+    file.chmod(0o600)
+    file.write_bytes(file.read_bytes()[:-5] + b"xxxxx")
+
+
+@pytest.mark.timed
+def test_a_damaged_slice_after_a_pause_costs_no_earlier_time(make_set, tmp_path):
+    """KB1820"""
+    archive, before, _, after = slices_after_a_pause(make_set, tmp_path)
+    damage(after)
+    assert lists(archive.status("verify"), before)
+    assert notes(archive.restore(make_set, before)) == [1]

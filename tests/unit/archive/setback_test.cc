@@ -42,6 +42,15 @@ class SetbackTest : public testing::Test {
     return LastBeforeSetbackTime(folder_, contents, base_, time_ms).value_or(Position(0));
   }
 
+  void DamageLastSlice() const {
+    std::filesystem::path last;
+    for (const auto& file :
+         std::filesystem::recursive_directory_iterator(directory_.path() / "archive" / "slices")) {
+      if (file.is_regular_file()) last = std::max(last, file.path());
+    }
+    std::filesystem::resize_file(last, std::filesystem::file_size(last) - 1);
+  }
+
  private:
   test::TempDir directory_;
   Folder folder_{directory_.path() / "archive"};
@@ -72,6 +81,21 @@ TEST_F(SetbackTest, ATimeThatASlowClockLeaptOverIsRefused) {
   EXPECT_THROW(LastBefore(110'001), Error);
   EXPECT_THROW(LastBefore(118'000), Error);
   EXPECT_NO_THROW(LastBefore(118'001));
+}
+
+TEST_F(SetbackTest, ADamagedSliceAfterAnOutageCostsNoEarlierTime) {
+  Log(120'000);
+  DamageLastSlice();
+  EXPECT_NO_THROW(LastBefore(105'500));
+  EXPECT_THROW(LastBefore(115'000), Error);
+}
+
+TEST_F(SetbackTest, ADamagedSliceDoesNotHideASetbackThatOthersShow) {
+  Log(120'000);
+  DamageLastSlice();
+  Log(120'000, 105'000);
+  Log(120'000, 106'000);
+  EXPECT_THROW(LastBefore(105'500), Error);
 }
 
 TEST_F(SetbackTest, ASetbackInTheMidstOfASliceIsFound) {
