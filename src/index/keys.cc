@@ -167,10 +167,9 @@ size_t Keys::bytes() const {
 bool KeyGenerator::KeepsKeys(bson::View before, bson::View after) const {
   CHECK(!least_only_);
   if (partial_ && partial_->fields().whole_document) return false;
-  if (text_ ? text_->PassagesOf(before) != text_->PassagesOf(after)
-            : after.bytes().size() < kLeastComparedBytes) {
-    return false;
-  }
+  // Under a collation even a small document may be too costly to key, so its size does not count.
+  const bool cheap = collator_ == nullptr && after.bytes().size() < kLeastComparedBytes;
+  if (text_ ? text_->PassagesOf(before) != text_->PassagesOf(after) : cheap) return false;
   const auto filtered = [this](std::string_view name) {
     return partial_ && partial_->fields().names.contains(name);
   };

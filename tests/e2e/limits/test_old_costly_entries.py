@@ -201,6 +201,31 @@ def test_deleting_a_run_of_marks_keeps_the_work_of_a_migration(make_set, release
     assert not starts_over(start_old(make_set, release_0_6_0), names)
 
 
+def test_a_small_document_past_the_limit_can_change_its_other_fields(make_set, release_0_6_0):
+    """KB1813"""
+    members = start_old(make_set, release_0_6_0)
+    [member] = members.members
+    run = "\u0307" * 450 + "\u0316"
+    old = members.client.shop.c
+    old.create_index("name", collation=ENGLISH, unique=True)
+    old.create_index("rank")
+    old.insert_many([{"_id": 0, "name": "a" + run}, {"_id": 1, "name": "b" + run, "p": "p" * 3000}])
+    client = upgrade(members, lambda member: member.stop()).client
+    collection = client.shop.c
+    with pytest.raises(OperationFailure, match="too many combining marks"):
+        collection.insert_one({"name": "c" + run})
+    collection.update_one({"_id": 0}, {"$inc": {"logins": 1}})
+    collection.update_one({"_id": 1}, {"$unset": {"p": 1}})
+    collection.update_many({}, {"$set": {"rank": 1}})
+    with client.start_session() as session, session.start_transaction():
+        collection.update_one({"_id": 0}, {"$inc": {"logins": 1}}, session=session)
+    members.wait_until_caught_up()
+    assert "too costly for the index" not in member.log()
+    assert collection.find_one({"_id": 0})["logins"] == 2
+    validation = client.shop.command("validate", "c")
+    assert validation["valid"] and validation["keysPerIndex"]["name_1"] == 2
+
+
 def test_a_stored_view_keeps_its_wide_ranges(make_set, release_0_6_0):
     """KB1685"""
     members = start_old(make_set, release_0_6_0)
