@@ -18,3 +18,5 @@ a view exempts just the patterns that its stages spell out, until the process en
 **Cost.** Each read of a view walks its stages once more. Once it has been read, a request may use that very pattern too.
 
 **Left.** A pattern or options that a view computes, or takes from a document, meet the limit as those of any request do.
+
+**Expected failure.** `test_a_computed_pattern_keeps_its_wide_ranges` in `tests/known/test_stored_by_0_6_0.py`. It covers views and validators, with a pattern from parts or from a field.

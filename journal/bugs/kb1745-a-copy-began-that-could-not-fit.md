@@ -13,3 +13,6 @@ since a turn there would end below the line for inserts. With 250 MiB more, all 
 
 **What remains.** If a copy that has begun runs out of room all the same, its own tables count against a turn, and the figure in its note can be too low ([KB1740](kb1740-a-turn-could-not-drain-nothing.md) has a run).
 To leave those tables out would loosen a check before the old copy is freed, and there was no time to test that.
+
+**Expected failure.** `test_a_migration_ends_with_the_room_that_its_note_asks_for` in `tests/known/test_room_that_a_note_asks.py`. The member is given the 900 to 980 MiB that it asks for, and then asks for 18 to 66 more (8 of 8 runs).
+With a quarter less data the first figure was enough in 1 of 15 attempts, so the test makes up to 20.

@@ -10,3 +10,5 @@
 the manual says what to do before a dump.
 
 **Test.** `test_a_text_index_cannot_be_made_unique`.
+
+**Expected failure.** `test_a_dump_of_a_unique_text_index_restores` in `tests/known/test_stored_by_0_6_0.py`. It creates the index as it is listed, as a restore does.

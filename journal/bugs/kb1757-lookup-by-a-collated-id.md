@@ -11,3 +11,5 @@
 **Test.** `test_a_lookup_finds_an_id_that_the_default_collation_makes_equal`.
 
 **Left.** A member that is building that index again still looks only by bytes.
+
+**Expected failure.** `test_a_lookup_finds_an_id_that_the_collation_makes_equal` in `tests/known/test_lookup_in_a_rebuild.py`. A disk that seems full holds the build.

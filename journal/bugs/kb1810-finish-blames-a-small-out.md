@@ -6,4 +6,6 @@
 
 **Cause.** That fix counts any replacements while the lag does not fall. It cannot tell which writes cause the lag.
 
-**It is open.** The message now names both causes, but `finish` still fails. Nothing is lost, and the source takes writes throughout, so this is less harm than KB1772's wait without end. No other fix was tried, and there is no expected failure.
+**It is open.** The message now names both causes, but `finish` still fails. Nothing is lost, and the source takes writes throughout, so this is less harm than KB1772's wait without end. No other fix was tried.
+
+**Expected failure.** `test_finish_waits_for_the_end_of_a_batch` in `tests/known/test_finish_in_a_burst.py`. A relay delays the 40 steps of a batch. With 3 steps, and the same `$out`s, `finish` passes.
