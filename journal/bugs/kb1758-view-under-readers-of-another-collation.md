@@ -11,3 +11,6 @@
 **Test.** `test_a_new_view_needs_the_collation_of_those_that_read_it`.
 
 **KB1821.** A model-run tester found that this check ran first, so a name that was taken gave error 167 in place of 48. It now runs last, and the same test shows that.
+
+**KB1825 is open.** A set that already has such a pair can now be neither mirrored nor restored from a dump, until the upper view is dropped. Before, that depended on the order of the two creates.
+The errors name the view, and it cannot be read anyway, so the fix stays. To accept both orders would differ from MongoDB, and was not tried. The changelog has the step, and `tests/known/test_old_view_pairs.py` shows it.

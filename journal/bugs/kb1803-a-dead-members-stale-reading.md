@@ -10,3 +10,6 @@
 Meanwhile a leader whose own clock is behind marks its stamps as late.
 
 **Test.** `MajorityClock.ADeadMembersMessageThatWaitedOutAPauseDoesNotHoldTheTimeBack`.
+
+**KB1824.** A model-run tester found a gap. If the delayed reading was lower still than the leader's slow clock, that clock was the median, and its stamps passed as exact for a second.
+They are now late whenever a reading is in doubt and the next clock above is ahead. `SuchAMessageDoesNotVouchForALeaderThatIsALittleSlow` shows it.

@@ -169,7 +169,10 @@ bool MajorityClock::MayBeLate(int64_t stamp_ms, LocalTime now) const {
   const bool delayed =
       stamp_ms < now.wall_ms && now.wall_ms - stamp_ms <= longest_round_trip_ms_ + kToleranceMs;
   const int64_t now_ms = NowMillis(now);
-  const bool outdated = now.steady_ms < doubted_until_ms_ && now_ms > now.wall_ms;
+  // If a reading in doubt is too low, the next clock above the median may have the true time.
+  const int64_t next_ms = latest_median_;
+  const bool behind = next_ms != kNoBound && now.steady_ms + next_ms > now.wall_ms + kToleranceMs;
+  const bool outdated = now.steady_ms < doubted_until_ms_ && (now_ms > now.wall_ms || behind);
   // The ceiling also holds `now_ms` back, if this member's own clock is slow.
   const int64_t likely_ms = std::max(now_ms, now.steady_ms + earliest_median_);
   const bool thawed = stamp_ms < now.wall_ms - kToleranceMs && MayHaveThawed(now);

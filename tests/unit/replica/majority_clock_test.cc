@@ -149,6 +149,18 @@ TEST(MajorityClock, ADeadMembersMessageThatWaitedOutAPauseDoesNotHoldTheTimeBack
   EXPECT_FALSE(clock.MayBeLate(kTrue + 11'000, at(11'000)));
 }
 
+TEST(MajorityClock, SuchAMessageDoesNotVouchForALeaderThatIsALittleSlow) {
+  for (const int64_t slow_ms : {0, 3000}) {
+    MajorityClock clock;
+    clock.SetVoters({"b", "c"});
+    const auto at = [&](int64_t ms) { return LocalTime{kTrue - slow_ms + ms, ms}; };
+    for (const char* member : {"b", "c"}) clock.Hear(member, kTrue, at(0));
+    clock.Hear("b", kTrue + 400, at(6000));
+    clock.Hear("c", kTrue + 6000, at(6000));
+    EXPECT_EQ(clock.MayBeLate(clock.ReachedMillis(at(6100)), at(6100)), slow_ms != 0);
+  }
+}
+
 TEST(MajorityClock, AfterAPauseTheStampOfASlowClockIsLate) {
   MajorityClock clock;
   clock.SetVoters({"b", "c"});
