@@ -279,14 +279,16 @@ def test_a_second_fast_spell_does_not_vouch_for_the_first(make_set, tmp_path):
     members, member = one_member_with_a_clock(make_set)
     with Archive(tmp_path / "archive", members.uri) as archive:
         shown = show_a_false_time(members, archive, 8)
-        for shift in (0, 3600):
-            shift_clock(member, shift)
-            members.client.shop.notes.insert_one({})
+        shift_clock(member, 0)
+        last_false = shifted(8)  # A later time in the archive is from after the restart.
+        members.client.shop.notes.insert_one({})
+        shift_clock(member, 3600)
+        members.client.shop.notes.insert_one({})
         member.stop()
         shift_clock(member, 0)
         wait_until(lambda: instant() > shown, "that time")
         members.start().client.shop.other.insert_one({})
-        wait_until(lambda: shown < archive.status()["latest"] <= instant(), "the archive")
+        wait_until(lambda: last_false < archive.status()["latest"] <= instant(), "the archive")
     assert "cannot tell when" in archive.refusal(shown)
 
 

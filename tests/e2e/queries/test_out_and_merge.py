@@ -245,7 +245,7 @@ def test_a_restored_set_drops_an_unfinished_output(make_set, tmp_path):
 @pytest.mark.parametrize("clustered", [False, True])
 def test_an_out_replaces_a_target_that_a_write_has_created_meanwhile(make_set, clustered):
     """KB1735 and KB1752"""
-    db = make_set(1).client.shop
+    db = make_set(3).client.shop
     if clustered:
         db.client.admin.command("setDefaultFormat", 2, clusterBy="firm")
     db.c.insert_many({"_id": n} for n in range(300))
