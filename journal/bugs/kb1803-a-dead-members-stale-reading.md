@@ -13,3 +13,6 @@ Meanwhile a leader whose own clock is behind marks its stamps as late.
 
 **KB1824.** A model-run tester found a gap. If the delayed reading was lower still than the leader's slow clock, that clock was the median, and its stamps passed as exact for a second.
 They are now late whenever a reading is in doubt and the next clock above is ahead. `SuchAMessageDoesNotVouchForALeaderThatIsALittleSlow` shows it.
+
+**KB1826.** The same tester found that the dead member's last round trip still counted. Under a leader whose clock was 3 s fast, every stamp then seemed delayed, and the archive stood still.
+Only members that were heard within 2 s of the newest reading now count. `ADeadMembersLastRoundTripDoesNotExplainAFastLeader` shows it.

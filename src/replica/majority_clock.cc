@@ -94,6 +94,10 @@ void MajorityClock::Rank() {
   std::vector<int64_t> offsets;
   std::vector<int64_t> heard;
   std::vector<int64_t> heard_at;
+  int64_t newest_ms = -kNoBound;
+  for (const auto& [member, reading] : readings_) {
+    newest_ms = std::max(newest_ms, reading.last_steady_ms);
+  }
   int64_t round_trip_ms = 0;
   int64_t doubted_until_ms = -kNoBound;
   for (const MemberId& voter : others_) {
@@ -102,6 +106,8 @@ void MajorityClock::Rank() {
       doubted_until_ms = std::max(doubted_until_ms, found->second.doubted_until_ms);
       heard.push_back(found->second.last_wall_ms);
       heard_at.push_back(found->second.last_steady_ms);
+      // A silent member's last round trip says nothing of the others' messages.
+      if (newest_ms - found->second.last_steady_ms > kBestReadingMs) continue;
       round_trip_ms = std::max(round_trip_ms, found->second.round_trip_ms);
     }
   }

@@ -161,6 +161,16 @@ TEST(MajorityClock, SuchAMessageDoesNotVouchForALeaderThatIsALittleSlow) {
   }
 }
 
+TEST(MajorityClock, ADeadMembersLastRoundTripDoesNotExplainAFastLeader) {
+  MajorityClock clock;
+  clock.SetVoters({"b", "c"});
+  const auto at = [](int64_t ms) { return LocalTime{kTrue + 3000 + ms, ms}; };
+  for (const char* member : {"b", "c"}) clock.Hear(member, kTrue, at(0));
+  clock.Hear("b", kTrue + 3000, at(8000), /*round_trip_ms=*/5000);
+  for (int64_t ms = 8000; ms <= 12'000; ms += 200) clock.Hear("c", kTrue + ms, at(ms));
+  EXPECT_FALSE(clock.MayBeLate(clock.ReachedMillis(at(12'000)), at(12'000)));
+}
+
 TEST(MajorityClock, AfterAPauseTheStampOfASlowClockIsLate) {
   MajorityClock clock;
   clock.SetVoters({"b", "c"});
