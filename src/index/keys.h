@@ -135,8 +135,8 @@ class KeyGenerator {
   // Bounds what Generate passes through ICU, without doing that. See collation/work.h.
   size_t CollationWork(bson::View document) const;
 
-  // True only if the keys and the hint of both are the same. Small documents are not compared:
-  // making their keys costs as little.
+  // True only if the keys and the hint of both are the same. Small documents are compared only
+  // under a collation: otherwise making their keys costs as little.
   bool KeepsKeys(bson::View before, bson::View after) const;
 
   // The values behind one of the document's keys, such as {a: 1, "b.c": null}, for messages.
