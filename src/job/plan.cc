@@ -127,15 +127,22 @@ std::optional<uint64_t> ProjectBuild(const store::CollectionView& collection, co
 }
 
 // What a job's checkpoint holds.
-uint64_t SavedBytes(const store::CollectionView& collection, const Work& work) {
+struct Saved {
+  uint64_t tables = 0;
+  uint64_t runs = 0;  // They need no room for compactions until they are merged into tables.
+
+  uint64_t bytes() const { return tables + runs; }
+};
+
+Saved SavedBy(const store::CollectionView& collection, const Work& work) {
   const store::Snapshot& snapshot = collection.snapshot();
-  uint64_t held = 0;
+  uint64_t tables = 0;
   for (const store::Target& target :
        UnfinishedTargets(collection.definition(), collection.layout(), work)) {
-    held += snapshot.StoredBytes(target.prefix);
+    tables += snapshot.StoredBytes(target.prefix);
   }
   const auto saved = DecodeCheckpoint(snapshot.JobRecord(work.record));
-  return held + (saved ? RunBytes(*saved) : 0);
+  return {.tables = tables, .runs = saved ? RunBytes(*saved) : 0};
 }
 
 uint64_t Beyond(uint64_t bytes, uint64_t line) { return bytes - std::min(bytes, line); }
@@ -147,7 +154,7 @@ uint64_t BytesToCome(const store::CollectionView& collection, const Work& work,
   if (work.kind == Work::Kind::kBuild) {
     if (const std::optional<uint64_t> bytes = ProjectBuild(collection, work)) return *bytes;
   }
-  return Beyond(PeakBytes(collection, work, sizes), SavedBytes(collection, work));
+  return Beyond(PeakBytes(collection, work, sizes), SavedBy(collection, work).bytes());
 }
 
 // What it claims against other jobs. Until its scan ends, its runs say nothing of the later keys.
@@ -158,10 +165,6 @@ uint64_t ClaimToCome(const store::CollectionView& collection, const Work& work,
   const auto saved = DecodeCheckpoint(collection.snapshot().JobRecord(work.record));
   if (!saved || saved->phase != Phase::kScan) return expected;
   return std::max(expected, Beyond(BytesToBuild(collection, work.job).shared, RunBytes(*saved)));
-}
-
-uint64_t GrowthToCome(const store::CollectionView& collection, const Work& work, CopySizes& sizes) {
-  return Beyond(sizes.Growth(collection), SavedBytes(collection, work));
 }
 
 // What the replay leaves for sweeps once the store has grown. See DiskLedger::RoomToFinish.
@@ -175,9 +178,11 @@ uint64_t CompactionGrowth(const DiskRoom& room, uint64_t tables) {
 }
 
 // A member that takes inserts must still take them after its turn, since nothing would undo that.
-uint64_t LackForInserts(const DiskRoom& room, uint64_t growth) {
+// By then its runs are gone, and the whole growth is in tables.
+uint64_t LackForInserts(const DiskRoom& room, uint64_t growth, const Saved& saved) {
   if (room.write_bytes == 0) return 0;
-  return Beyond(growth + CompactionGrowth(room, growth), room.write_bytes);
+  const uint64_t tables = Beyond(growth, saved.tables);
+  return Beyond(tables + CompactionGrowth(room, tables), room.write_bytes + saved.runs);
 }
 
 class Planner {
@@ -432,13 +437,15 @@ class Planner {
   // The collection's tables then leave the store, and need no room for compactions.
   uint64_t LackInPlace(const store::CollectionView& collection, const Work& work) const {
     const uint64_t live = LiveBytes(collection);
-    const uint64_t growth = GrowthToCome(collection, work, *inputs_.sizes);
+    const uint64_t whole = inputs_.sizes->Growth(collection);
+    const Saved saved = SavedBy(collection, work);
+    const uint64_t growth = Beyond(whole, saved.bytes());
     const uint64_t to_copy = std::max(UnfreedBytes(collection), live / 6) + kInPlaceSlackBytes +
                              Beyond(inputs_.room.compaction_bytes, live);
     const uint64_t to_replay = ReplayBytes(inputs_.room, growth) + kInPlaceSlackBytes / 2;
     // With some slack, so that it does not turn back at the first write.
     return std::max(Beyond(growth + std::max(to_copy, to_replay), inputs_.room.in_place_bytes),
-                    LackForInserts(inputs_.room, growth + growth / 16));
+                    LackForInserts(inputs_.room, whole + whole / 16, saved));
   }
 
   bool MayRelease() const {
@@ -506,7 +513,9 @@ class Planner {
       return fmt::format("waiting for disk space: it needs {} MiB, and jobs may take {} MiB{}",
                          (needed >> 20) + 1, free >> 20, advice);
     }
-    const uint64_t others = claim > 0 ? ClaimedAgainst(work) : 0;
+    // So small a build is within the error of the others' estimates, and need not wait for them.
+    const uint64_t negligible = migration ? 0 : free / 64;
+    const uint64_t others = claim > negligible ? ClaimedAgainst(work) : 0;
     if ((others > 0 && std::max(needed, claim) + others + Slack(claim + others) > free) ||
         (unfinished.begun && !unfinished.wants_aside && YieldsRoom(work))) {
       unfinished.stalled = true;
@@ -542,8 +551,10 @@ Plan MakePlan(const store::Snapshot& snapshot, const PlanInputs& inputs) {
 
 bool StillFitsInPlace(const store::CollectionView& collection, const Work& work, CopySizes& sizes,
                       const DiskRoom& room) {
-  const uint64_t growth = GrowthToCome(collection, work, sizes);
-  if (LackForInserts(room, growth) > 0) return false;
+  const uint64_t whole = sizes.Growth(collection);
+  const Saved saved = SavedBy(collection, work);
+  if (LackForInserts(room, whole, saved) > 0) return false;
+  const uint64_t growth = Beyond(whole, saved.bytes());
   return std::max(UnfreedBytes(collection), ReplayBytes(room, growth)) + growth +
              kInPlaceSlackBytes / 4 <=
          room.in_place_bytes;

@@ -84,6 +84,23 @@ def test_an_out_fails_if_another_build_has_claimed_the_room(make_set):
         wait_until(lambda: shop.c.aggregate(stages), "the same $out alone")
 
 
+def test_a_small_out_goes_ahead_of_a_build_that_has_claimed_the_room(make_set):
+    """KB1831: jobs may take about 380 MiB. The builds are expected to need 330 and under 1."""
+    members = make_set(1, start=False)
+    with own_disk(members.members[0], 600):
+        shop = members.start().client.shop
+        shop.t.create_index("total")
+        shop.rows.insert_many({"_id": n, "total": n} for n in range(9000))
+        shop.c.insert_many({"text": "x" * 1000, "lines": list(range(500))} for _ in range(330))
+        index = {"key": {"text": 1, "lines": 1}, "name": "i"}
+        options = {"indexes": [index], "docsPerSecond": 1, "wait": False}
+        slow = Job(members, shop.command("createIndexes", "c", **options)["jobId"])
+        slow.await_phase(members.members[0], "scan")
+        shop.rows.aggregate([{"$out": "t"}])
+        assert len(list(shop.t.find().hint("total_1"))) == 9000
+        slow.control("abort")
+
+
 def test_a_merge_forgets_its_old_results_before_it_reads_again(make_set):
     """KB1661: its new snapshot would keep them."""
     members = make_set(1)

@@ -421,6 +421,43 @@ TEST_F(InPlaceTest, NoWayTakesTheRoomThatInsertsNeedInTheGrownStore) {
   EXPECT_EQ(plan(1200 << 20).work.at(0).way, Way::kBeside);
 }
 
+TEST_F(InPlaceTest, TheRunsOfACopyThatHasBegunWillNeedRoomForCompactions) {
+  Load(0);
+  std::vector<bson::Document> documents;
+  for (int id = 0; id < 2000; ++id) {
+    bson::Builder out;
+    out.Add("_id", id).Add("firm", id % 9).Add("tags", bson::Binary{RandomBytes(500)});
+    documents.push_back(out.Finish());
+  }
+  db_->Put(kNs, documents);
+  store().Barrier();
+  const catalog::JobId job = StartMigration(kFormat2);
+  room_ = uint64_t{1} << 40;
+  RunWithoutWritesUntil([&] { return Merging(); });
+  const Work work = TightPlan().work.at(0);
+  const auto saved = DecodeCheckpoint(db_->Current()->JobRecord(work.record));
+  ASSERT_TRUE(saved);
+  uint64_t runs = 0;
+  for (const job::Run& run : saved->runs.runs) {
+    for (const Segment& segment : run.segments) runs += segment.index_offset;
+  }
+  ASSERT_LT(sizes_->Growth(View()), runs / 3);
+  // The disk already holds all of the growth, but not as tables.
+  sizes_->SetMeasured(View(), runs);
+  const auto expect_turn = [&](uint64_t write_bytes, bool fits) {
+    const DiskRoom room{.bytes = 0, .in_place_bytes = 1 << 30, .write_bytes = write_bytes};
+    Plan plan = MakePlan(*db_->Current(), {.room = room, .standing = standing_, .sizes = sizes_});
+    EXPECT_EQ(plan.unfinished[job].wants_aside, fits);
+    EXPECT_EQ(plan.unfinished[job].note.ends_with("more it migrates in place"), !fits);
+    EXPECT_EQ(StillFitsInPlace(View(), work, *sizes_, room), fits);
+  };
+  expect_turn(runs / 4, false);
+  expect_turn(runs * 3 / 2, true);
+  // Runs beyond the growth give their room back.
+  sizes_->SetMeasured(View(), runs / 3);
+  expect_turn(1, true);
+}
+
 TEST_F(InPlaceTest, AReplayOfNothingNeedsNoRoom) {
   Load(100);
   StartMigration(kFormat2);
