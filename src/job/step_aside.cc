@@ -117,7 +117,14 @@ bool StepAside::Update(const replica::Status& status, bool can_read, int set_ver
     next.wait = "waiting for another migration in place";
   }
   if (defers) NarrowPins();
-  if (grace_ && !std::ranges::includes(Migrating(store_), grace_->collections)) grace_.reset();
+  if (grace_) {
+    const std::set<catalog::CollectionId> migrating = Migrating(store_);
+    const bool ended =
+        std::erase_if(grace_->collections, [&](auto id) { return !migrating.contains(id); }) > 0;
+    // One that ends during the wait has had no turn, and must not prolong the wait of the others.
+    const bool waits = wanted && now < grace_->end && !grace_->collections.empty();
+    if (ended && !waits) grace_.reset();
+  }
   const std::string reader = wanted && !defers ? LongReader() : "";
   if (!reader.empty()) {
     next.busy = true;

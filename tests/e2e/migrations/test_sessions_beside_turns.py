@@ -3,7 +3,7 @@
 import time
 
 from harness import wait_until
-from job_tools import Invoices, make_leader
+from job_tools import Invoices, Job, make_leader
 from migrations.test_full_turn import leave_free
 from migrations.test_migration_in_place import serves
 from migrations.test_service_during_a_turn import make_tight, tight_set
@@ -83,6 +83,29 @@ def test_later_sessions_do_not_prolong_the_wait_and_still_read_other_collections
             shop.changed.aggregate([lookup], session=session)
     with client.start_session(snapshot=True) as session:
         assert shop.invoices.count_documents({}, session=session) == 100
+
+
+def test_the_end_of_another_migration_does_not_prolong_the_wait(make_set):
+    """KB1832"""
+    members, tight = with_a_tight_follower(make_set)
+    invoices, shop = Invoices(members, count=100), members.client.shop
+    shop.other.insert_many({"_id": n, "firm": n % 9} for n in range(2000))
+    other = shop.command("migrate", "other", to=2, clusterBy="firm", docsPerSecond=1)["jobId"]
+    Job(members, other).control("pause")
+
+    def begin_a_session():
+        with members.client.start_session(snapshot=True) as session:
+            wait_until(lambda: invoices.collection.find_one(session=session))
+        members.wait_until_caught_up()
+
+    begin_a_session()
+    began = time.monotonic()
+    job = invoices.migrate(2, rate=0)
+    wait_until(lambda: awaits_sessions(job, tight), "its wait")
+    time.sleep(max(0, began + SESSION_SECONDS - 60 - time.monotonic()))
+    begin_a_session()
+    shop.other.drop()
+    wait_until(lambda: invoices.format_on(tight) == 2, "its turn", timeout=70 + 120)
 
 
 def test_a_member_whose_second_copy_has_run_out_of_room_does_not_wait(make_set):
