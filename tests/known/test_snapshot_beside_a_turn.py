@@ -14,11 +14,13 @@ def test_a_session_that_begins_during_a_turn_reads_on_that_member(make_set):
     job = invoices.migrate(2, rate=5)
     await_release([tight], job)
     with members.client.start_session(snapshot=True) as session:
-        wait_until(lambda: invoices.collection.find_one(session=session))
+        before = wait_until(lambda: invoices.collection.find_one(session=session))
         at = {"level": "snapshot", "atClusterTime": session._snapshot_time}
         invoices.collection.insert_one({"firm": 1})
         job.limit(0)
         wait_until(lambda: invoices.format_on(tight) == 2, "its turn")
         members.wait_until_healthy()
-        read = outcome(lambda: tight.client.shop.command("find", "invoices", readConcern=at))
-        assert read != "error 239"
+        options = {"filter": {"_id": before["_id"]}, "readConcern": at}
+        shop = tight.client.shop
+        read = outcome(lambda: shop.command("find", "invoices", **options)["cursor"]["firstBatch"])
+        assert read == [before]
