@@ -16,3 +16,6 @@ They are now late whenever a reading is in doubt and the next clock above is ahe
 
 **KB1826.** The same tester found that the dead member's last round trip still counted. Under a leader whose clock was 3 s fast, every stamp then seemed delayed, and the archive stood still.
 Only members that were heard within 2 s of the newest reading now count. `ADeadMembersLastRoundTripDoesNotExplainAFastLeader` shows it.
+
+**KB1840.** Another model-run tester found that KB1824's fix refused restores for 2 s after one follower's fast clock was put right. That rule now holds only beside an unconfirmed fall.
+`AFastFollowerThatIsPutRightMakesNoStampLate` shows it.

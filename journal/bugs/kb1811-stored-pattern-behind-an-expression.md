@@ -10,3 +10,6 @@
 A pattern that is built from parts, or taken from a document, still meets the limit (KB1685).
 
 **Test.** `test_a_stored_validator_keeps_a_wide_pattern_that_it_only_passes_on`.
+
+**KB1841.** A model-run tester found that this refused wide patterns that were not caseless, and took any field named `regex` for an expression. Now only an expression with `input` counts, and only
+one whose options may have `i` makes the texts caseless. `test_wide_ranges_that_are_not_caseless_have_no_limit` shows it.

@@ -80,20 +80,29 @@ std::string_view TextOf(bson::Value value) {
 
 bool HasFields(bson::Value value) { return value.is(Type::kDocument) || value.is(Type::kArray); }
 
-// Whether an expression in it takes its pattern or its options from another expression.
-bool ComputesPatterns(bson::View document) {
-  return std::ranges::any_of(document, [&](const bson::Element& field) {
-    const bool computed = HasFields(field.value) || TextOf(field.value).starts_with('$');
-    const bool of_pattern =
-        field.name == "regex" || (field.name == "options" && !document["regex"].missing());
-    return (of_pattern && computed) ||
-           (HasFields(field.value) && ComputesPatterns(field.value.AsView()));
-  });
+bool IsComputed(bson::Value value) { return HasFields(value) || TextOf(value).starts_with('$'); }
+
+// How expressions use patterns or options that they take from other expressions.
+enum class Computed { kNone, kAsWritten, kCaseless };
+
+Computed ComputedIn(bson::View document) {
+  Computed most = Computed::kNone;
+  const bson::Value regex = document["regex"], options = document["options"];
+  if (!document["input"].missing() && !regex.missing() &&
+      (IsComputed(regex) || IsComputed(options))) {
+    const bool caseless = IsComputed(options) || MayBeCaseless("", TextOf(options));
+    most = caseless ? Computed::kCaseless : Computed::kAsWritten;
+  }
+  for (const auto& [name, value] : document) {
+    if (HasFields(value)) most = std::max(most, ComputedIn(value.AsView()));
+  }
+  return most;
 }
 
-// In the forms of a filter, an expression and a JSON Schema, at any depth. With `any_text`, each
-// string may end up as a caseless pattern.
-void ForEachTooWide(bson::View document, bool any_text, void (*visit)(std::string_view pattern)) {
+// In the forms of a filter, an expression and a JSON Schema, at any depth. Where patterns are
+// computed, any string may end up as one.
+void ForEachTooWide(bson::View document, Computed computed,
+                    void (*visit)(std::string_view pattern)) {
   for (const auto& [name, value] : document) {
     std::string_view pattern;
     std::string_view options;
@@ -101,15 +110,14 @@ void ForEachTooWide(bson::View document, bool any_text, void (*visit)(std::strin
       pattern = value.RegexPattern();
       options = value.RegexOptions();
     }
-    if (any_text || name == "$regex" || name == "regex" || name == "pattern") {
-      if (pattern.empty()) pattern = TextOf(value);
-      if (options.empty() && !any_text) {
-        options = TextOf(document[name == "$regex" ? "$options" : "options"]);
-      }
+    const bool is_pattern = name == "$regex" || name == "regex" || name == "pattern";
+    if (pattern.empty() && (is_pattern || computed != Computed::kNone)) pattern = TextOf(value);
+    if (options.empty() && is_pattern) {
+      options = TextOf(document[name == "$regex" ? "$options" : "options"]);
     }
-    if (IsTooWide(pattern, any_text ? "i" : options)) visit(pattern);
+    if (IsTooWide(pattern, computed == Computed::kCaseless ? "i" : options)) visit(pattern);
     if (IsTooWide(name, "")) visit(name);  // Of patternProperties.
-    if (HasFields(value)) ForEachTooWide(value.AsView(), any_text, visit);
+    if (HasFields(value)) ForEachTooWide(value.AsView(), computed, visit);
   }
 }
 
@@ -122,12 +130,12 @@ void CheckCaselessRanges(std::string_view pattern, std::string_view options, Cod
 }
 
 void CheckNewPatterns(bson::View definition) {
-  ForEachTooWide(definition, ComputesPatterns(definition),
+  ForEachTooWide(definition, ComputedIn(definition),
                  [](std::string_view) { FailTooWide(Code{51091}); });
 }
 
 void ExemptStoredPatterns(bson::View definition) {
-  ForEachTooWide(definition, ComputesPatterns(definition), [](std::string_view pattern) {
+  ForEachTooWide(definition, ComputedIn(definition), [](std::string_view pattern) {
     const std::lock_guard lock(exempt_mutex);
     Exempt().emplace(pattern);
   });

@@ -40,7 +40,11 @@ void MajorityClock::Hear(const MemberId& member, int64_t wall_ms, LocalTime now,
   Reading& kept = readings_.try_emplace(member, reading).first->second;
   const int64_t passed_ms =
       std::min(now.steady_ms + kept.reached_from_steady_ms, wall_ms + kept.reached_from_wall_ms);
-  if (reading.offset_ms >= kept.offset_ms || now.steady_ms - kept.steady_ms >= kBestReadingMs) {
+  if (HasLeapt(now, own_)) leapt_at_ms_ = now.steady_ms;
+  own_ = now.wall_ms - now.steady_ms;
+  // After a leap, the earlier reading is what tells when a message was sent.
+  const int64_t age_ms = now.steady_ms - std::max(kept.steady_ms, leapt_at_ms_.load());
+  if (reading.offset_ms >= kept.offset_ms || age_ms >= kBestReadingMs) {
     if (reading.offset_ms < kept.offset_ms - kToleranceMs) {
       kept.fall = Fall{kept.fall ? kept.fall->from_offset_ms : kept.offset_ms, now.steady_ms};
     }
@@ -49,10 +53,8 @@ void MajorityClock::Hear(const MemberId& member, int64_t wall_ms, LocalTime now,
   }
   kept.last_wall_ms = wall_ms;
   kept.last_steady_ms = now.steady_ms;
-  if (HasLeapt(now, own_)) leapt_at_ms_ = now.steady_ms;
-  own_ = now.wall_ms - now.steady_ms;
   const bool fell = reading.offset_ms < kept.offset_ms - kToleranceMs;
-  kept.doubted_until_ms = fell ? kept.steady_ms + kBestReadingMs + kCarryMs : -kNoBound;
+  kept.doubted_until_ms = fell ? now.steady_ms - age_ms + kBestReadingMs + kCarryMs : -kNoBound;
   kept.round_trip_ms = round_trip_ms;
   if (kept.fall && now.steady_ms - kept.fall->steady_ms >= kCarryMs) kept.fall.reset();
   if (kept.fall) {
@@ -93,11 +95,12 @@ void MajorityClock::RankPassed() {
 void MajorityClock::Rank() {
   std::vector<int64_t> offsets;
   std::vector<int64_t> heard;
-  std::vector<int64_t> heard_at;
+  std::vector<int64_t> sent_at;
   int64_t newest_ms = -kNoBound;
   for (const auto& [member, reading] : readings_) {
     newest_ms = std::max(newest_ms, reading.last_steady_ms);
   }
+  bool has_fall = false;
   int64_t round_trip_ms = 0;
   int64_t doubted_until_ms = -kNoBound;
   for (const MemberId& voter : others_) {
@@ -105,24 +108,26 @@ void MajorityClock::Rank() {
       offsets.push_back(found->second.offset_ms);
       doubted_until_ms = std::max(doubted_until_ms, found->second.doubted_until_ms);
       heard.push_back(found->second.last_wall_ms);
-      heard_at.push_back(found->second.last_steady_ms);
+      sent_at.push_back(found->second.last_wall_ms - found->second.offset_ms);
+      has_fall |= found->second.fall.has_value();
       // A silent member's last round trip says nothing of the others' messages.
       if (newest_ms - found->second.last_steady_ms > kBestReadingMs) continue;
       round_trip_ms = std::max(round_trip_ms, found->second.round_trip_ms);
     }
   }
+  has_fall_ = has_fall;
   longest_round_trip_ms_ = round_trip_ms;
   doubted_until_ms_ = doubted_until_ms;
   std::ranges::sort(offsets, std::greater());
   std::ranges::sort(heard, std::greater());
-  std::ranges::sort(heard_at, std::greater());
+  std::ranges::sort(sent_at, std::greater());
   const auto latest = [](const std::vector<int64_t>& all, size_t members, int64_t otherwise) {
     return members > 0 && members <= all.size() ? all[members - 1] : otherwise;
   };
   const size_t majority = (others_.size() + 1) / 2 + 1;
   const size_t backers = std::min(majority - 1, heard.size());
   ceiling_ms_ = latest(heard, backers, kNoBound) + kCarryMs;
-  backed_at_ms_ = latest(heard_at, backers, kNoBound);
+  backed_at_ms_ = latest(sent_at, backers, kNoBound);
   reached_by_others_ = latest(offsets, majority, -kNoBound);
   reached_with_own_ = latest(offsets, backers, kNoBound);
   earliest_median_ = latest(offsets, heard.size() / 2 + 1, -kNoBound);
@@ -175,9 +180,10 @@ bool MajorityClock::MayBeLate(int64_t stamp_ms, LocalTime now) const {
   const bool delayed =
       stamp_ms < now.wall_ms && now.wall_ms - stamp_ms <= longest_round_trip_ms_ + kToleranceMs;
   const int64_t now_ms = NowMillis(now);
-  // If a reading in doubt is too low, the next clock above the median may have the true time.
+  // If a reading has fallen too low, the next clock above the median may have the true time.
   const int64_t next_ms = latest_median_;
-  const bool behind = next_ms != kNoBound && now.steady_ms + next_ms > now.wall_ms + kToleranceMs;
+  const bool behind =
+      has_fall_ && next_ms != kNoBound && now.steady_ms + next_ms > now.wall_ms + kToleranceMs;
   const bool outdated = now.steady_ms < doubted_until_ms_ && (now_ms > now.wall_ms || behind);
   // The ceiling also holds `now_ms` back, if this member's own clock is slow.
   const int64_t likely_ms = std::max(now_ms, now.steady_ms + earliest_median_);

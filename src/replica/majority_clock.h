@@ -94,6 +94,7 @@ class MajorityClock {
   std::map<MemberId, Reading> readings_;
   std::atomic<bool> known_ = false;
   std::atomic<int64_t> doubted_until_ms_ = -kNoBound;
+  std::atomic<bool> has_fall_ = false;
   std::atomic<bool> one_is_minority_ = false;
   std::atomic<int64_t> ceiling_ms_ = kNoBound;  // No later time counts as reached.
   std::atomic<int64_t> passed_ms_ = -kNoBound;
@@ -107,7 +108,7 @@ class MajorityClock {
   std::atomic<int64_t> own_ = kNoBound;  // When it last heard a member.
   // Steady times.
   std::atomic<int64_t> leapt_at_ms_ = -kNoBound;  // When its own clock was found to have leapt.
-  std::atomic<int64_t> backed_at_ms_ = kNoBound;  // Enough for a majority have been heard since.
+  std::atomic<int64_t> backed_at_ms_ = kNoBound;  // Enough for a majority have spoken since.
 };
 
 }  // namespace underway::replica

@@ -278,6 +278,17 @@ def test_a_stored_validator_keeps_a_wide_pattern_that_it_only_passes_on(make_set
             shop.create_collection("new", validator={"$expr": rule})
 
 
+def test_wide_ranges_that_are_not_caseless_have_no_limit(db):
+    """KB1841"""
+    wide = "^" + r"[a-z\x{a0}-\x{10ffff}]?" * 50 + "$"
+    passed_on = {"$regexMatch": {"input": "$s", "regex": {"$literal": wide}}}
+    beside_a_field = {"s": {"$regex": wide}, "regex": {"$exists": False}}
+    for name, validator in {"a": {"$expr": passed_on}, "b": beside_a_field}.items():
+        db.create_collection(name, validator=validator).insert_one({"s": "ok"})
+        with refused(121):
+            db[name].insert_one({"s": "OK"})
+
+
 def test_a_new_validator_cannot_bring_in_wide_ranges(db):
     """KB1750"""
     pattern = "^" + r"[a-z\x{a0}-\x{10ffff}]?" * 50 + "new$"

@@ -171,6 +171,30 @@ TEST(MajorityClock, ADeadMembersLastRoundTripDoesNotExplainAFastLeader) {
   EXPECT_FALSE(clock.MayBeLate(clock.ReachedMillis(at(12'000)), at(12'000)));
 }
 
+TEST(MajorityClock, AFastFollowerThatIsPutRightMakesNoStampLate) {
+  MajorityClock clock;
+  clock.SetVoters({"b", "c"});
+  for (int64_t ms = 0; ms < 6000; ms += 200) {
+    const LocalTime now{kTrue + ms, ms};
+    clock.Hear("b", now.wall_ms + (ms < 1000 ? 3000 : 0), now);
+    clock.Hear("c", now.wall_ms, now);
+    EXPECT_FALSE(clock.MayBeLate(clock.ReachedMillis(now), now)) << ms;
+  }
+}
+
+TEST(MajorityClock, AMessageFromBeforeAFreezeTellsNothingHoweverLateItComes) {
+  MajorityClock clock;
+  clock.SetVoters({"b", "c", "d", "e"});
+  for (const char* member : {"b", "c", "d", "e"}) clock.Hear(member, kTrue, {kTrue, 0});
+  const auto at = [](int64_t ms) { return LocalTime{kTrue + kDay + ms, ms}; };
+  for (int64_t ms = 1400; ms <= 2000; ms += 200) clock.Hear("b", at(ms).wall_ms, at(ms));
+  for (const char* member : {"c", "d", "e"}) clock.Hear(member, kTrue + 1650, at(2050));
+  EXPECT_TRUE(clock.MayHaveThawed(at(2060)));
+  for (const char* member : {"c", "d"}) clock.Hear(member, at(2200).wall_ms, at(2200));
+  EXPECT_FALSE(clock.MayHaveThawed(at(2210)));
+  EXPECT_EQ(clock.NowMillis(at(2210)), at(2210).wall_ms);
+}
+
 TEST(MajorityClock, AfterAPauseTheStampOfASlowClockIsLate) {
   MajorityClock clock;
   clock.SetVoters({"b", "c"});
