@@ -171,6 +171,7 @@ int64_t MajorityClock::StampMillis(int64_t last_ms, int64_t elapsed_ms, LocalTim
 
 // The first readings may have waited in a queue.
 bool MajorityClock::MayHaveThawed(LocalTime now) const {
+  if (has_fall_ && NowMillis(now) < now.wall_ms) return true;
   return (HasLeapt(now, own_) || backed_at_ms_ < leapt_at_ms_ + kToleranceMs) &&
          ReachedMillis(now) < now.wall_ms;
 }

@@ -54,8 +54,9 @@ class MajorityClock {
   // Whether that stamp may be earlier than the true time, even if all clocks are right,
   // or the time comes from readings that may be out of date.
   bool MayBeLate(int64_t stamp_ms, LocalTime now) const;
-  // Whether this member's clock has just leapt past the others'. All machines may have been frozen,
-  // with their steady clocks, and only later readings tell that from one wrong clock.
+  // Whether this member's clock has just leapt past the others', or theirs have fallen behind it.
+  // All members may have been frozen or paused, and only later readings tell that from wrong
+  // clocks.
   bool MayHaveThawed(LocalTime now = LocalTime::Now()) const;
 
  private:

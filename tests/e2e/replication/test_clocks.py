@@ -73,6 +73,34 @@ def test_a_write_after_a_freeze_of_all_machines_has_no_date_from_before_it(make_
         assert abs(saved.timestamp() - time.time() - days * DAY) < DAY / 24
 
 
+def date_of_a_write_at_waking(members, leader, followers):
+    """Resumes the paused members. The leader gets the write before the others run."""
+    with ThreadPoolExecutor() as pool:
+        leader.resume()
+        time.sleep(0.05)
+        now = {"$currentDate": {"saved": True}}
+        written = pool.submit(members.client.shop.drafts.update_one, {}, now)
+        time.sleep(0.1)
+        for member in followers:
+            member.resume()
+        written.result()
+    return members.client.shop.drafts.find_one()["saved"].replace(tzinfo=datetime.UTC).timestamp()
+
+
+def test_messages_that_waited_out_a_pause_of_all_members_make_no_date_early(make_set):
+    """KB1843"""
+    members = make_set(3)
+    members.client.shop.drafts.insert_one({})
+    leader, followers = members.leader(), members.followers()
+    leader.pause()
+    time.sleep(0.3)
+    for member in followers:
+        member.pause()
+    time.sleep(8)
+    woke = time.time()
+    assert date_of_a_write_at_waking(members, leader, followers) > woke - 4
+
+
 @pytest.mark.parametrize("attempt", range(6))
 def test_a_founder_with_a_fast_clock_hears_its_voters_clocks_first(make_set, attempt):
     members = make_set(3, start=False)
