@@ -22,3 +22,5 @@ to have fallen by the whole pause. Writes now also wait while such a fall is unc
 
 **KB1844 is open.** If the leader's own wall clock is put right only after it wakes, neither of its clocks shows the freeze. Until the others' next message, its state is the same as if there had been none.
 Only a round trip before each date could tell, which would slow every such write. That was not tried. `tests/known/test_unseen_freeze.py` shows it.
+
+**KB1845 is open.** Reads do not wait, so a transaction can read an early `$$NOW` in that moment and store it. It was found after the last change of the source, and no fix was tried. The same file shows it.

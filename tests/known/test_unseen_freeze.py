@@ -1,5 +1,6 @@
-"""All machines are frozen, and the leader's wall clock is the last to be put right."""
+"""All machines are frozen, with their steady clocks."""
 
+import datetime
 import time
 
 from known_bugs import known_bug
@@ -22,3 +23,23 @@ def test_the_first_write_has_no_date_from_before_the_freeze(make_set):
         saved = date_of_a_write_at_waking(members, leader, followers)
         assert abs(saved - time.time() - days * DAY) < DAY / 24
         shift_clock(leader, days * DAY)
+
+
+@known_bug("KB1845", "a read does not wait until the leader can tell the time")
+def test_a_read_has_no_time_from_before_the_freeze(make_set):
+    members = make_set(3, start=False)
+    for member in members.members:
+        shift_clock(member, 0)
+    client = members.start().client
+    client.shop.drafts.insert_one({})
+    now = [{"$project": {"now": "$$NOW"}}]
+    for days in range(1, 41):  # The read races with the others' next messages.
+        for member in members.members:
+            member.pause()
+        for member in members.members:
+            shift_clock(member, days * DAY)
+        for member in members.members:
+            member.resume()
+        read = client.shop.drafts.aggregate(now).next()["now"].replace(tzinfo=datetime.UTC)
+        assert abs(read.timestamp() - time.time() - days * DAY) < DAY / 24
+        time.sleep(0.33)
