@@ -18,7 +18,11 @@ A message now counts from when it was sent, by its sender's clock and the earlie
 By reading, a gap remains if a majority ran for over half a second after the leader froze, elected nobody, and the leader gets their old messages before any new one.
 
 **KB1843.** The same tester found that a plain pause of all members did this too, with right clocks, and also in release 0.6.0. The followers' last messages waited in the leader's socket, so their clocks seemed
-to have fallen by the whole pause. Writes now also wait while such a fall is unconfirmed and would make dates early. `test_messages_that_waited_out_a_pause_of_all_members_make_no_date_early` shows it.
+to have fallen by the whole pause. `test_messages_that_waited_out_a_pause_of_all_members_make_no_date_early` shows it.
+
+The first fix made writes wait while such a fall was unconfirmed. Another model-run tester broke it twice. A write that was admitted just before the fall still got an early date (KB1850). And under a fast leader,
+one follower's bad link stopped all writes for a second at a time (KB1851). That wait is gone: dates now go by the readings from before a fall, until a later message confirms it.
+`MessagesThatWaitedInAQueueMakeNoDateEarlyAndHoldNoWrite` shows both.
 
 **KB1844 is open.** If the leader's own wall clock is put right only after it wakes, neither of its clocks shows the freeze. Until the others' next message, its state is the same as if there had been none.
 Only a round trip before each date could tell, which would slow every such write. That was not tried. `tests/known/test_unseen_freeze.py` shows it.

@@ -94,6 +94,7 @@ void MajorityClock::RankPassed() {
 
 void MajorityClock::Rank() {
   std::vector<int64_t> offsets;
+  std::vector<int64_t> before_falls;
   std::vector<int64_t> heard;
   std::vector<int64_t> sent_at;
   int64_t newest_ms = -kNoBound;
@@ -104,21 +105,25 @@ void MajorityClock::Rank() {
   int64_t round_trip_ms = 0;
   int64_t doubted_until_ms = -kNoBound;
   for (const MemberId& voter : others_) {
-    if (const auto found = readings_.find(voter); found != readings_.end()) {
-      offsets.push_back(found->second.offset_ms);
-      doubted_until_ms = std::max(doubted_until_ms, found->second.doubted_until_ms);
-      heard.push_back(found->second.last_wall_ms);
-      sent_at.push_back(found->second.last_wall_ms - found->second.offset_ms);
-      has_fall |= found->second.fall.has_value();
-      // A silent member's last round trip says nothing of the others' messages.
-      if (newest_ms - found->second.last_steady_ms > kBestReadingMs) continue;
-      round_trip_ms = std::max(round_trip_ms, found->second.round_trip_ms);
-    }
+    const auto found = readings_.find(voter);
+    if (found == readings_.end()) continue;
+    const Reading& reading = found->second;
+    offsets.push_back(reading.offset_ms);
+    before_falls.push_back(
+        std::max(reading.offset_ms, reading.fall ? reading.fall->from_offset_ms : -kNoBound));
+    doubted_until_ms = std::max(doubted_until_ms, reading.doubted_until_ms);
+    heard.push_back(reading.last_wall_ms);
+    sent_at.push_back(reading.last_wall_ms - reading.offset_ms);
+    has_fall |= reading.fall.has_value();
+    // A silent member's last round trip says nothing of the others' messages.
+    if (newest_ms - reading.last_steady_ms > kBestReadingMs) continue;
+    round_trip_ms = std::max(round_trip_ms, reading.round_trip_ms);
   }
   has_fall_ = has_fall;
   longest_round_trip_ms_ = round_trip_ms;
   doubted_until_ms_ = doubted_until_ms;
   std::ranges::sort(offsets, std::greater());
+  std::ranges::sort(before_falls, std::greater());
   std::ranges::sort(heard, std::greater());
   std::ranges::sort(sent_at, std::greater());
   const auto latest = [](const std::vector<int64_t>& all, size_t members, int64_t otherwise) {
@@ -132,6 +137,7 @@ void MajorityClock::Rank() {
   reached_with_own_ = latest(offsets, backers, kNoBound);
   earliest_median_ = latest(offsets, heard.size() / 2 + 1, -kNoBound);
   latest_median_ = latest(offsets, heard.size() / 2, kNoBound);
+  latest_date_ = latest(before_falls, heard.size() / 2, kNoBound);
   slowest_ = latest(offsets, offsets.size(), kNoBound);
   one_is_minority_ = others_.size() >= 2;
   known_ = backers + 1 == majority;
@@ -153,9 +159,9 @@ int64_t MajorityClock::BackedMillis(LocalTime now) const {
   return std::min(now.wall_ms, now.steady_ms + reached_with_own_);
 }
 
-// The others' silence must not hold dates back, so their upper bound has no ceiling.
+// Neither the others' silence nor their delayed messages may hold dates back.
 int64_t MajorityClock::NowMillis(LocalTime now) const {
-  return Bounded(now, Carried(now, earliest_median_), now.steady_ms + latest_median_);
+  return Bounded(now, Carried(now, earliest_median_), now.steady_ms + latest_date_);
 }
 
 int64_t MajorityClock::MedianMillis(LocalTime now) const {
@@ -171,7 +177,6 @@ int64_t MajorityClock::StampMillis(int64_t last_ms, int64_t elapsed_ms, LocalTim
 
 // The first readings may have waited in a queue.
 bool MajorityClock::MayHaveThawed(LocalTime now) const {
-  if (has_fall_ && NowMillis(now) < now.wall_ms) return true;
   return (HasLeapt(now, own_) || backed_at_ms_ < leapt_at_ms_ + kToleranceMs) &&
          ReachedMillis(now) < now.wall_ms;
 }

@@ -54,9 +54,8 @@ class MajorityClock {
   // Whether that stamp may be earlier than the true time, even if all clocks are right,
   // or the time comes from readings that may be out of date.
   bool MayBeLate(int64_t stamp_ms, LocalTime now) const;
-  // Whether this member's clock has just leapt past the others', or theirs have fallen behind it.
-  // All members may have been frozen or paused, and only later readings tell that from wrong
-  // clocks.
+  // Whether this member's clock has just leapt past the others'. All machines may have been frozen,
+  // with their steady clocks, and only later readings tell that from one wrong clock.
   bool MayHaveThawed(LocalTime now = LocalTime::Now()) const;
 
  private:
@@ -105,6 +104,7 @@ class MajorityClock {
   std::atomic<int64_t> reached_with_own_ = kNoBound;    // By enough to make a majority with it.
   std::atomic<int64_t> earliest_median_ = -kNoBound;    // Between these, its own is the median.
   std::atomic<int64_t> latest_median_ = kNoBound;
+  std::atomic<int64_t> latest_date_ = kNoBound;  // The same, without unconfirmed falls.
   std::atomic<int64_t> slowest_ = kNoBound;
   std::atomic<int64_t> own_ = kNoBound;  // When it last heard a member.
   // Steady times.

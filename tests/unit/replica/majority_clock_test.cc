@@ -195,6 +195,21 @@ TEST(MajorityClock, AMessageFromBeforeAFreezeTellsNothingHoweverLateItComes) {
   EXPECT_EQ(clock.NowMillis(at(2210)), at(2210).wall_ms);
 }
 
+TEST(MajorityClock, MessagesThatWaitedInAQueueMakeNoDateEarlyAndHoldNoWrite) {
+  for (const int64_t fast_ms : {int64_t{0}, kDay}) {
+    MajorityClock clock;
+    clock.SetVoters({"b", "c"});
+    const auto at = [&](int64_t ms) { return LocalTime{kTrue + fast_ms + ms, ms}; };
+    for (const char* member : {"b", "c"}) clock.Hear(member, kTrue, at(0));
+    for (const char* member : {"b", "c"}) {
+      clock.Hear(member, kTrue + 200, at(8000));
+      EXPECT_EQ(clock.NowMillis(at(8000)), kTrue + 8000);
+      EXPECT_FALSE(clock.MayHaveThawed(at(8000)));
+    }
+    EXPECT_TRUE(clock.MayBeLate(clock.ReachedMillis(at(8000)), at(8000)));
+  }
+}
+
 TEST(MajorityClock, AfterAPauseTheStampOfASlowClockIsLate) {
   MajorityClock clock;
   clock.SetVoters({"b", "c"});
