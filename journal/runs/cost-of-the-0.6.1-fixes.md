@@ -1,7 +1,10 @@
 # The cost of the 0.6.1 fixes
 
-These runs neither show a cost nor rule out one of a few percent. In the quiet series the median peak was 3.6% lower after the fixes, and below
-all three earlier runs. But the two slow runs also lost the most processor time to the host, and the fastest run of all came after the fixes.
+Five series, which compare one commit before the fixes with four after them, neither show a cost at the peak nor rule out one of a few percent.
+The median peak changed by -3.6% (A), +4.5% (B), -3.0% (C), +1.9% (D) and -1.1% (E), and only A's lay outside the range before. Index builds
+may have become slower: in C, D and E the median build took 9%, 16% and 17% longer to go live, and its median read and write p99s were higher. Each
+of those medians lies within the range before, but the ranges are wide: a series has only three runs a side, and the host took up to 8.3 cores. All
+thirty runs passed, with no wrong answer, failed request or election.
 
 ## Method
 
@@ -103,3 +106,35 @@ in the other runs. D2 before had the lowest peak and the slowest build, and it l
 The median peak was 1.9% higher after the fixes, and the build's three medians were higher too, as in series C. Each of these six medians lies within
 the range before. These runs neither show a cost nor rule one out: the host took between 0.09 and 3.17 cores during the peaks, and the best peak
 after the fixes was 6.7% below the best before them.
+
+## Series E
+
+Before is `35523cbc`, and after is `cfc35a8d`, with the same build, command and order, on a fresh machine of 32 cores. All six runs passed, with no
+wrong answer, failed request or election. Latencies are in ms.
+
+| Run | Peak, a second | µs each | Read p99 | Write p99 | Stolen cores | Build live, s | Read p99 (× normal) | Write p99 (× normal) | Write pause, ms | Stolen cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| E1 before | 237,360 | 58.6 | 12.3 | 25.1 | 8.26 | 3.24 | 32.5 (2.35) | 53.8 (1.71) | 20.9 | 5.71 |
+| E1 after | 455,971 | 38.9 | 4.93 | 21.0 | 0.057 | 2.03 | 4.54 (5.22) | 24.3 (3.49) | 17.8 | 0.124 |
+| E2 before | 457,943 | 37.9 | 4.86 | 20.7 | 0.533 | 1.67 | 2.56 (3.24) | 9.86 (2.14) | 8.16 | 0.056 |
+| E2 after | 451,791 | 38.7 | 5.38 | 19.7 | 0.486 | 1.95 | 4.22 (5.08) | 11.8 (2.71) | 7.00 | 0.075 |
+| E3 before | 456,693 | 39.0 | 5.18 | 17.7 | 0.510 | 1.51 | 2.98 (3.21) | 7.81 (1.77) | 5.89 | 0.195 |
+| E3 after | 387,220 | 43.6 | 5.82 | 19.7 | 2.32 | 1.87 | 2.85 (2.94) | 8.45 (1.83) | 4.44 | 0.403 |
+
+E1 before had the lowest peak, the slowest build and the worst p99s, and it lost the most processor time to the host. The generator's own delay had a
+p99 of 14.1 ms during its build, against at most 0.9 ms in the other runs. After the fixes, E3 had the lowest peak and lost the most to the host. E1
+had the worst p99s and the longest write pause during a build, although the host took little just before it.
+
+| Median (range) | E before | E after |
+| --- | --- | --- |
+| Peak, a second | 456,693 (237,360-457,943) | 451,791 (387,220-455,971) |
+| Peak: read p99, ms | 5.18 (4.86-12.3) | 5.38 (4.93-5.82) |
+| Peak: write p99, ms | 20.7 (17.7-25.1) | 19.7 (19.7-21.0) |
+| Build live, s | 1.67 (1.51-3.24) | 1.95 (1.87-2.03) |
+| Build: read p99, ms | 2.98 (2.56-32.5) | 4.22 (2.85-4.54) |
+| Build: write p99, ms | 9.86 (7.81-53.8) | 11.8 (8.45-24.3) |
+
+The median peak was 1.1% lower after the fixes, and the build's three medians were higher, as in series C and D. Each of these six medians lies within
+the range before, but E1 before alone makes that range so wide. Against the other two runs before, every run after the fixes had a lower peak and a
+slower build (1.87-2.03 s against 1.51-1.67 s). The best peak after was 0.4% below the best before. These runs suggest a slower build, but are too few
+to show it.
