@@ -28,3 +28,8 @@ one follower's bad link stopped all writes for a second at a time (KB1851). That
 Only a round trip before each date could tell, which would slow every such write. That was not tried. `tests/known/test_unseen_freeze.py` shows it.
 
 **KB1845 is open.** Reads do not wait, so a transaction can read an early `$$NOW` in that moment and store it. It was found after the last change of the source, and no fix was tried. The same file shows it.
+
+**KB1852 is open.** A leader whose own clock is slow takes its dates from the others' readings, and carries those on for only a second. After a pause of all members its first dates are therefore early.
+Writes could wait while that holds them back. It was found too late for a fix to be tested, so none was tried. The same file shows it.
+
+**KB1853** was the early `$$NOW` of a read after a plain pause, with right clocks. KB1850's fix mends it.
