@@ -28,21 +28,19 @@ The two extra views of an earlier mirror load were right: MongoDB's leader had f
 On `6798f151`, the scripts of `space` were all right in three runs (18 each), and those of `answers` (21) and `history` (26) in one. Those of `members` showed only KB1347 (15 right), and those
 of `bounds` only KB1231 (31 right), in one run each. On `c2e3cff2`, the six of `damage` were right in three runs.
 
-## Leads that nobody has traced
+## What became of the leads
 
-- In one record, a member kept far more tables than a fresh copy, and its jobs waited for space. Three other such cases were idle snapshots and open cursors.
-- Once, a read gave a document that existed only while its user's right was revoked. The user had the right when the read began and when it ended.
-- Once, a `run` that was killed during a rename, and then `abort --forget`, left a MongoDB collection under its temporary name.
-- By reading, the mirror's wait for its login compares optimes without their terms.
-- `archive status` and `archive verify` list times that a restore refuses for doubt.
-- Two records on small disks had six errors 239 that nobody explained. Those records are gone. A new one, on disks of 700 MiB, had five that its checker did not excuse. Each came within 4 s of the
-  member's log line that it had ended snapshots for a nearly full disk, which the manual allows and the checker does not know.
-- After a move that 0.6.0 finished, an application that shares the mirror's `root` login can write to MongoDB until a way back starts.
-- Revoking `root` from the mirror's login during a block changes nothing, and the lift gives it back.
-- A MongoDB `$out` of 30,000 documents, repeated without end, kept `finish` from passing or failing for 90 s.
-- A small update with `runAsJob` that a full disk interrupts gets error 11601, and does not search again. That repeats, and is no bug: it is not a job until it has found too much for an
-  atomic write, and it has changed nothing. `test_a_write_that_has_changed_nothing_fails` now has the case.
-- In 270,000 random queries, one `$graphLookup` differed from MongoDB's.
+| Lead | Outcome |
+|---|---|
+| A read gave a document that existed only while its user's right was revoked | KB1775 |
+| The mirror compared optimes without their terms, left a temporary name, or never finished beside an endless `$out` | KB1770, KB1771 and KB1772 |
+| `archive status` and `archive verify` listed times that a restore refuses | KB1785 |
+| Revoking `root` from the mirror's login during a block changes nothing | MongoDB records no change, so the mirror cannot see it. The manual says so |
+| Six errors 239 on small disks | In a new record, all five such errors followed the ending of snapshots for a full disk |
+| Error 11601 for a small update with `runAsJob` | It was not yet a job, and had changed nothing |
+| One `$graphLookup` differed from MongoDB's | 56,000 more queries showed two kinds of difference, which the manual now lists |
+| A member kept far more tables than a fresh copy | Not traced |
+| After a move that 0.6.0 finished, an application that shares the mirror's `root` login can write to MongoDB until a way back starts | Not traced |
 
 ## Runs of CI that failed
 

@@ -46,3 +46,8 @@ included, and that growth is probably why two members ran short of room. No `per
 `secondsLeft` said under ten minutes for the first quarter of an hour of a merge that took 52.
 
 Of 4,003,198 answers that were checked, none was wrong, and no request failed. The median of the write p99 over 10 s was 86 ms, and the slowest write took 2.9 s.
+
+## The same, run to its end
+
+That run was repeated on `f5eb2d7f`, with the same sizes and rates, on a machine whose cores were often overloaded. **It ended after 101 minutes on two members, and after 150 on the third.**
+Each member began beside its old copy, ran short of room, and then took its turn in place. The tool's final comparison of totals had not ended when we stopped it, so this run says nothing of its answers.
