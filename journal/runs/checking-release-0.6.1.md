@@ -1,6 +1,6 @@
 # Checking release 0.6.1
 
-All checks were model-run, on one shared machine of 32 cores that was often overloaded. They follow [the earlier ones](checking-the-later-0.6.1-fixes.md). The last change of the source is `26570879`.
+All checks were model-run, on one shared machine of 32 cores that was often overloaded. They follow [the earlier ones](checking-the-later-0.6.1-fixes.md). The last source here means `26570879`. Only one interval changed after it, for KB1856, and no tester or whole run of CI has tried that.
 
 ## What the testers ran
 
@@ -34,7 +34,7 @@ No tester has tried the last fix, of KB1850 and KB1851, or that of KB1841. Each 
 |---|---|
 | `f5eb2d7f` | At a load of 290, one of the first end-to-end tests failed. We stopped the run to free the cores, and so lost its name and its output. Three later runs of that stage passed |
 | `1347a297`, `cfc35a8d` | Each passed the tests without a sanitizer, and was stopped for a further fix |
-| `26570879` | Every stage passed but one timed test under ASan. In `test_old_versions_are_freed_beside_a_migration[600-20]`, the space was not freed within 20 s. The cause was not found, and the test is unchanged |
+| `26570879` | Every stage passed but one timed test under ASan. In `test_old_versions_are_freed_beside_a_migration[600-20]`, the space was not freed within 20 s. That is [KB1856](../bugs/kb1856-dead-data-waited-two-looks.md) |
 
 Outside CI, `test_a_second_fast_spell_does_not_vouch_for_the_first` failed once. A false time satisfied its wait, so it stopped the archiver too soon and got another refusal. It now waits for a later time.
 

@@ -14,7 +14,7 @@ using runtime::Pressure;
 
 constexpr std::chrono::milliseconds kInterval{200};
 constexpr std::chrono::seconds kFreeingInterval{1};
-constexpr std::chrono::seconds kRoomyFreeingInterval{15};
+constexpr std::chrono::seconds kRoomyFreeingInterval{5};
 constexpr uint64_t kLooksPerRoom = 16;
 // Dead data that cannot be freed in this time may need the room of a job that has begun.
 constexpr std::chrono::seconds kLongestSparing{60};
