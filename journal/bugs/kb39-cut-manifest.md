@@ -13,7 +13,7 @@ and the note of a migration's comparison.
 **Fix.**
 
 - A cut loses the latest ingests and keeps all before them. So a checkpoint file and the list of short builds each name one entry that
-  only the latest ingest added (`src/store/witness.h`). If the store lacks it, the job goes back to the checkpoint in the store, or the
+  only the latest ingest added (`src/store/files/witness.h`). If the store lacks it, the job goes back to the checkpoint in the store, or the
   index is built again. If an earlier attempt had already ingested that entry, the checkpoint takes a flush in place of a file.
 - A comparison begins only after a flush has recorded the whole drain. A migration that resumes with less than that drops the comparison.
 

@@ -8,7 +8,7 @@ document was shortened, and every member died when the build completed, again at
 **Cause.** Since 0.4 that document has entries, so a change of it never removes the record. `FindUnindexable` then met a record whose
 document was fine or gone.
 
-**Fix.** A record that does not match its document makes an index stale (`src/store/stale_indexes.h`). A job checks its targets before it
+**Fix.** A record that does not match its document makes an index stale (`src/store/indexes/stale_indexes.h`). A job checks its targets before it
 completes them, and starts again. A store checks its complete indexes when it is opened or installed, and drops a stale one to build it
 again. An error in checking or planning one job no longer stops the others.
 

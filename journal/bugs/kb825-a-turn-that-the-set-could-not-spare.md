@@ -4,7 +4,7 @@
 
 **Cause.** A turn looked at the set only when it began. After that it waited for whatever came: a snapshot that no read could use, a rate limit, or a pause that no leader was left to lift.
 
-**Fix.** One rule, in `src/job/step_aside.h`: a member is aside only while the set can spare it, or until it can return.
+**Fix.** One rule, in `src/job/migration/step_aside.h`: a member is aside only while the set can spare it, or until it can return.
 
 | Before the old copy is released | After |
 |---|---|

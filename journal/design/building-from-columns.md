@@ -12,7 +12,7 @@ Nine builds each, in turn. On that machine 0.3.1 took 1,330 to 1,440 ns. The noi
 | | Least, ns | Median, ns | Bytes moved |
 |---|--:|--:|--:|
 | **Everything** | 327 | 405 | 21 |
-| Keys from pruned documents, not from plain values (`store/plain_entry.h`) | 555 | 647 | 21 |
+| Keys from pruned documents, not from plain values (`store/indexes/plain_entry.h`) | 555 | 647 | 21 |
 | Sorted eight bytes at a time, not packed (`sort/packing.h`) | 371 | 455 | 21 |
 | Index blocks compressed by the library (`block_compressor.h`) | 359 | 491 | 21 |
 | Runs written to files | 382 | 436 | 59 |

@@ -70,7 +70,7 @@ has made, sorted or copied an entry, and the target leaves it 5. No single funct
 ## Runs of keys, for cached documents
 
 A document that is in the cache of values need not travel through the runs. Since `0253e10` the scan writes its key in the old copy instead, and the
-merge fetches it, eight at a time. That saves a compression, a decompression and half of the bytes written. `src/job/reference.h` says why it is exact.
+merge fetches it, eight at a time. That saves a compression, a decompression and half of the bytes written. `src/job/migration/reference.h` says why it is exact.
 
 It applies only if a sample shows half of the collection in the cache, and the job has no rate limit. Otherwise too many documents would leave the cache before
 the merge, and each would cost a random read. A restart empties the cache, so the merge then reads all of them that way. That was tested, but not timed.

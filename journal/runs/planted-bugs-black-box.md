@@ -5,7 +5,7 @@ and met one sweep (`tests/faults/run.py --seed 1`, five members), which is what 
 
 | Bug | Plant | Caught | By |
 |---|---|---|---|
-| A retry applied twice | `Recall` in `write/sessions.cc` takes an equal transaction number for an older one | Yes | 145 repeats with another reply or a token twice in a list; 4,269 answers that no state gives |
+| A retry applied twice | `Recall` in `write/sessions/sessions.cc` takes an equal transaction number for an older one | Yes | 145 repeats with another reply or a token twice in a list; 4,269 answers that no state gives |
 | A leader read with no quorum round | `Replica::LeaderRead` answers at once if the member believes that it leads | Yes | 95 stale leader reads, some by their contents alone; 29 wrong positions |
 | A dropped side-buffer delete | `Batch::Route` buffers only puts | Yes, within 27 s | 7 failed validations, 5 wrong answers, and 25 corruption errors, which end the run |
 

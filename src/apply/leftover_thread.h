@@ -1,10 +1,10 @@
-// Removes a store's leftovers (store/leftovers.h) in short steps between those of apply.
+// Removes a store's leftovers (store/indexes/leftovers.h) in short steps between those of apply.
 #pragma once
 
 #include <atomic>
 #include <thread>
 
-#include "store/leftovers.h"
+#include "store/indexes/leftovers.h"
 #include "store/store.h"
 
 namespace underway::apply {

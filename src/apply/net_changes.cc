@@ -2,7 +2,7 @@
 
 #include "bson/key.h"
 #include "effect/patch.h"
-#include "store/deferred.h"
+#include "store/documents/deferred.h"
 
 namespace underway::apply {
 namespace {

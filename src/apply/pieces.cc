@@ -11,7 +11,7 @@
 #include "base/pages.h"
 #include "bson/key.h"
 #include "store/batch.h"
-#include "store/layer.h"
+#include "store/layers/layer.h"
 
 namespace underway::apply {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "apply/net_changes.h"
 #include "base/pool.h"
-#include "store/entry_tally.h"
+#include "store/indexes/entry_tally.h"
 
 namespace underway::apply {
 

@@ -8,7 +8,7 @@
 #include "log/disk.h"
 #include "replica/copy/manifest.h"
 #include "replica/directory.h"
-#include "store/check.h"
+#include "store/files/check.h"
 
 namespace underway::archive {
 namespace {

@@ -5,7 +5,7 @@
 #include "archive/source.h"
 #include "base/logging.h"
 #include "log/disk.h"
-#include "store/check.h"
+#include "store/files/check.h"
 
 namespace underway::archive {
 namespace {

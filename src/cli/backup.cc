@@ -28,7 +28,7 @@
 #include "replica/log_tail.h"
 #include "replica/restored_store.h"
 #include "replica/small_file.h"
-#include "store/check.h"
+#include "store/files/check.h"
 
 namespace underway::cli {
 namespace {

@@ -8,7 +8,7 @@
 #include "cli/commands.h"
 #include "cli/json_argument.h"
 #include "cli/statement_runs.h"
-#include "write/statement_record.h"
+#include "write/statements/statement_record.h"
 
 namespace underway::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include "command/service.h"
 #include "engine/table_reads.h"
 #include "member/member.h"
-#include "store/cached_documents.h"
+#include "store/documents/cached_documents.h"
 #include "store/store.h"
 #include "write/writer.h"
 

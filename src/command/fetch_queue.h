@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/pool.h"
-#include "store/cold_fetch.h"
+#include "store/documents/cold_fetch.h"
 
 namespace underway::store {
 class Store;

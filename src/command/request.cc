@@ -10,8 +10,8 @@
 #include "base/short_bytes.h"
 #include "bson/compare.h"
 #include "bson/validate.h"
-#include "command/outputs.h"
-#include "command/trailers.h"
+#include "command/drivers/trailers.h"
+#include "command/outputs/outputs.h"
 
 namespace underway::command {
 namespace {

@@ -5,13 +5,13 @@
 
 #include "apply/applier.h"
 #include "base/joined.h"
+#include "command/access/users.h"
 #include "command/admission.h"
+#include "command/handlers/writes.h"
 #include "command/service.h"
-#include "command/users.h"
-#include "command/writes.h"
 #include "member/member.h"
-#include "write/pinner.h"
-#include "write/transactions.h"
+#include "write/transactions/pinner.h"
+#include "write/transactions/transactions.h"
 #include "write/writer.h"
 
 namespace underway::command {

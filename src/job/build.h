@@ -12,7 +12,7 @@
 //
 // A build whose scan ends within about a round holds its runs in memory. Its record lists
 // their documents as still to scan, and its next checkpoint writes them out. If each later phase
-// ends within a round too, it causes no flush at all: see store/finished_indexes.h.
+// ends within a round too, it causes no flush at all: see store/indexes/finished_indexes.h.
 //
 // Why most checkpoints need no barrier: the scan reads table files and the merge a frozen buffer,
 // so their output rests on nothing that a crash can take back. Whatever else the job learns from
@@ -27,9 +27,9 @@
 #include <vector>
 
 #include "job/checkpoint.h"
-#include "job/digest.h"
-#include "job/in_place.h"
 #include "job/merge.h"
+#include "job/migration/digest.h"
+#include "job/migration/in_place.h"
 #include "job/plan.h"
 #include "job/saver.h"
 #include "job/scan.h"

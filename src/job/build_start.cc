@@ -4,7 +4,7 @@
 
 #include "base/logging.h"
 #include "job/build.h"
-#include "store/cached_documents.h"
+#include "store/documents/cached_documents.h"
 
 namespace underway::job {
 
@@ -45,7 +45,7 @@ bool Builder::Resume() {
     Abandon();
     return false;
   }
-  // Replay has completed those that were kept: see store/finished_indexes.h.
+  // Replay has completed those that were kept: see store/indexes/finished_indexes.h.
   const auto exists = [&](store::Prefix target) { return snapshot->FindOwner(target) != nullptr; };
   if (std::ranges::count_if(saved->targets, exists) > std::ssize(unfinished)) {
     LogInfo("job {} starts again, since a crash took back the drop of an index", work_.job);

@@ -18,8 +18,8 @@
 #include "catalog/catalog.h"
 #include "job/progress.h"
 #include "job/runs.h"
+#include "store/files/witness.h"
 #include "store/store.h"
-#include "store/witness.h"
 
 namespace underway::job {
 

@@ -15,9 +15,9 @@
 #include "base/pool.h"
 #include "coordinator/coordinator.h"
 #include "job/listing.h"
+#include "job/migration/step_aside.h"
 #include "job/offenders.h"
 #include "job/runner.h"
-#include "job/step_aside.h"
 #include "replica/replica.h"
 #include "write/writer.h"
 

@@ -17,11 +17,11 @@
 #include <vector>
 
 #include "job/build_limits.h"
-#include "job/reference.h"
+#include "job/migration/reference.h"
 #include "sort/radix.h"
-#include "store/cached_documents.h"
-#include "store/document_scan.h"
-#include "store/plain_entry.h"
+#include "store/documents/cached_documents.h"
+#include "store/documents/document_scan.h"
+#include "store/indexes/plain_entry.h"
 
 namespace underway::job {
 

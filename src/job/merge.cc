@@ -5,9 +5,9 @@
 #include <utility>
 
 #include "job/drain.h"
-#include "job/reference.h"
+#include "job/migration/reference.h"
 #include "runtime/task.h"
-#include "store/cached_documents.h"
+#include "store/documents/cached_documents.h"
 
 namespace underway::job {
 namespace {

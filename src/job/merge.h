@@ -13,7 +13,7 @@
 #include "job/disk_speed.h"
 #include "job/round.h"
 #include "job/runs.h"
-#include "store/witness.h"
+#include "store/files/witness.h"
 
 namespace underway::job {
 

@@ -16,7 +16,7 @@
 
 #include "catalog/catalog.h"
 #include "coordinator/report.h"
-#include "job/copy_size.h"
+#include "job/migration/copy_size.h"
 #include "job/options.h"
 #include "runtime/disk_ledger.h"
 #include "store/snapshot.h"

@@ -10,8 +10,8 @@
 #include "job/build.h"
 #include "job/checkpoint.h"
 #include "job/dry_run.h"
-#include "job/replay.h"
-#include "store/finished_indexes.h"
+#include "job/migration/replay.h"
+#include "store/indexes/finished_indexes.h"
 
 namespace underway::job {
 namespace {

@@ -13,7 +13,7 @@
 #include "job/saver.h"
 #include "job/scan.h"
 #include "query/candidate.h"
-#include "store/duplicate_scan.h"
+#include "store/indexes/duplicate_scan.h"
 
 namespace underway::job {
 namespace {

@@ -7,8 +7,8 @@
 #include "replica/base_id.h"
 #include "replica/directory.h"
 #include "replica/log_tail.h"
-#include "store/check.h"
-#include "write/restore_hold.h"
+#include "store/files/check.h"
+#include "write/rules/restore_hold.h"
 
 namespace underway::member {
 namespace {

@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "raft/entry.h"
-#include "store/damaged_store.h"
+#include "store/files/damaged_store.h"
 
 namespace underway::member {
 

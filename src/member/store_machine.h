@@ -9,7 +9,7 @@
 #include "apply/applier.h"
 #include "member/cache_warmer.h"
 #include "replica/state_machine.h"
-#include "store/check.h"
+#include "store/files/check.h"
 
 namespace underway::member {
 

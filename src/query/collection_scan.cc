@@ -12,7 +12,7 @@
 #include "base/pool.h"
 #include "expr/field_picker.h"
 #include "runtime/machine.h"
-#include "store/document_scan.h"
+#include "store/documents/document_scan.h"
 
 namespace underway::query {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "base/pool.h"
 #include "base/ranges.h"
-#include "store/cached_documents.h"
+#include "store/documents/cached_documents.h"
 
 namespace underway::query {
 namespace {

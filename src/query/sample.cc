@@ -6,7 +6,7 @@
 
 #include "base/coding.h"
 #include "base/memory_account.h"
-#include "store/document_scan.h"
+#include "store/documents/document_scan.h"
 
 namespace underway::query {
 namespace {

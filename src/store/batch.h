@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "bson/value.h"
-#include "store/leftovers.h"
+#include "store/indexes/leftovers.h"
 #include "store/snapshot.h"
 
 namespace rocksdb {

@@ -7,7 +7,7 @@
 #include <bit>
 
 #include "store/batch.h"
-#include "store/entry_tally.h"
+#include "store/indexes/entry_tally.h"
 #include "store/records.h"
 #include "store/schema.h"
 

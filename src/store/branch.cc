@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "store/batch.h"
-#include "store/layer.h"
+#include "store/layers/layer.h"
 #include "store/schema.h"
 
 namespace underway::store {

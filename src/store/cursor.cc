@@ -4,11 +4,11 @@
 
 #include "engine/table_reads.h"
 #include "store/database.h"
-#include "store/gap_iterator.h"
-#include "store/layer_iterator.h"
+#include "store/layers/layer_iterator.h"
 #include "store/rocks.h"
 #include "store/schema.h"
 #include "store/snapshot.h"
+#include "store/upkeep/gap_iterator.h"
 
 namespace underway::store {
 namespace {

@@ -10,7 +10,7 @@
 #include <variant>
 #include <vector>
 
-#include "store/leftovers.h"
+#include "store/indexes/leftovers.h"
 #include "store/records.h"
 #include "store/snapshot.h"
 

@@ -4,7 +4,7 @@
 
 #include "store/batch.h"
 #include "store/database.h"
-#include "store/layer.h"
+#include "store/layers/layer.h"
 #include "store/step.h"
 #include "store/step_edits.h"
 

@@ -21,10 +21,10 @@
 #include "engine/files.h"
 #include "runtime/disk_ledger.h"
 #include "runtime/scheduler.h"
-#include "store/column_options.h"
+#include "store/columns/options.h"
+#include "store/files/table_writer.h"
 #include "store/snapshot.h"
 #include "store/step.h"
-#include "store/table_writer.h"
 
 namespace underway::store {
 

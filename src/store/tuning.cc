@@ -6,7 +6,7 @@
 #include "engine/cache_keeper.h"
 #include "engine/paced_files.h"
 #include "engine/table_memory.h"
-#include "store/column_collector.h"
+#include "store/columns/collector.h"
 #include "store/store.h"
 
 namespace underway::store {

@@ -10,7 +10,7 @@
 #include "engine/partitioner.h"
 #include "runtime/disk_ledger.h"
 #include "runtime/scheduler.h"
-#include "store/column_options.h"
+#include "store/columns/options.h"
 #include "store/layout.h"
 
 namespace underway::engine {

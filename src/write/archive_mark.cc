@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/coding.h"
-#include "write/sessions.h"
+#include "write/sessions/sessions.h"
 
 namespace underway::write {
 

@@ -9,8 +9,8 @@
 #include "bson/builder.h"
 #include "bson/key.h"
 #include "collation/collator.h"
-#include "write/events_ahead.h"
-#include "write/piece_writer.h"
+#include "write/statements/piece_writer.h"
+#include "write/transactions/events_ahead.h"
 
 namespace underway::write {
 
@@ -386,7 +386,7 @@ Sequenced Draft::SubmitTogether(std::deque<Draft>& drafts, std::string_view sess
     }
     payload = effect::Encode(entry);
   }
-  // The overlay keeps an entry's items alive through any one of its batches.
+  // The tail keeps an entry's items alive through any one of its batches.
   const auto batches = std::make_shared<std::vector<Batch>>(drafts.size());
   std::vector<Sequencer::Part> parts;
   for (Draft& draft : drafts) {

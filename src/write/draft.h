@@ -12,8 +12,8 @@
 #include <string>
 #include <vector>
 
-#include "write/disk_room.h"
 #include "write/edit.h"
+#include "write/rules/disk_room.h"
 #include "write/sequencer.h"
 
 namespace underway::write {

@@ -7,8 +7,8 @@
 
 #include "effect/details.h"
 #include "effect/entry.h"
-#include "write/pacer.h"
-#include "write/rules.h"
+#include "write/rules/rules.h"
+#include "write/statements/pacer.h"
 
 namespace underway::update {
 class Update;

@@ -7,8 +7,8 @@
 #include "base/metrics.h"
 #include "base/set_version.h"
 #include "write/lane.h"
-#include "write/shared_numbers.h"
-#include "write/statement_record.h"
+#include "write/sessions/shared_numbers.h"
+#include "write/statements/statement_record.h"
 
 namespace underway::write {
 namespace {
@@ -568,7 +568,7 @@ void Execution::StepLarge(Planned& planned) {
   RunPlanned(draft, planned, &piece_writer);
 }
 
-// False as for Refresh. The draft moves along, so that the overlay need not reach back far.
+// False as for Refresh. The draft moves along, so that the tail need not reach back far.
 bool Execution::SendPass(Draft& draft, Planned& planned, PieceWriter& piece_writer) {
   while (planned.selection->SendSome(piece_writer)) {
     draft.Renew();

@@ -12,7 +12,7 @@
 
 #include "write/resumable.h"
 #include "write/selection.h"
-#include "write/sessions.h"
+#include "write/sessions/sessions.h"
 
 namespace underway::write {
 

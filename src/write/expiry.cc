@@ -9,9 +9,9 @@
 #include "collation/spec.h"
 #include "index/spec.h"
 #include "runtime/task.h"
-#include "write/block_limits.h"
-#include "write/blocks.h"
-#include "write/restore_hold.h"
+#include "write/rules/block_limits.h"
+#include "write/rules/blocks.h"
+#include "write/rules/restore_hold.h"
 
 namespace underway::write {
 namespace {

@@ -11,7 +11,7 @@ Feed::Feed(Sequencer& sequencer, const Basis& basis, std::function<bool(const Ba
   const Position position = basis.snapshot->position();
   if (sequencer_.floor_ > position) throw Wait{0, "the set is overloaded"};
   if (collection_ == 0) return;
-  for (const auto& batch : sequencer_.overlay_.After(collection_, position)) Add(batch);
+  for (const auto& batch : sequencer_.tail_.After(collection_, position)) Add(batch);
   sequencer_.feeds_.push_back(this);
 }
 

@@ -7,7 +7,7 @@
 #include <atomic>
 #include <functional>
 
-#include "write/overlay.h"
+#include "write/tail.h"
 
 namespace underway::write {
 
@@ -19,7 +19,7 @@ class Feed {
   // Of the entries that may wait. Feeds share them, so this bounds all feeds of a collection.
   static constexpr size_t kMaxBytes = size_t{256} << 20;
 
-  // Begins after the basis's snapshot. Throws Wait if the overlay no longer reaches back to that.
+  // Begins after the basis's snapshot. Throws Wait if the tail no longer reaches back to that.
   // `disturbs` says whether an entry could change the statement's result.
   Feed(Sequencer& sequencer, const Basis& basis, std::function<bool(const Batch&)> disturbs);
   ~Feed() { Close(); }

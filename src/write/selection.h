@@ -27,12 +27,12 @@
 #include "base/memory_hold.h"
 #include "query/find.h"
 #include "query/text_match.h"
-#include "store/entry_tally.h"
+#include "store/indexes/entry_tally.h"
 #include "write/action.h"
 #include "write/feed.h"
 #include "write/permit.h"
-#include "write/piece_writer.h"
 #include "write/searches.h"
+#include "write/statements/piece_writer.h"
 
 namespace underway::write {
 

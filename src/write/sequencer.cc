@@ -59,9 +59,9 @@ void Sequencer::Close(const Basis& basis) {
 }
 
 Latest Sequencer::Find(const Basis& basis, std::string_view slot) {
-  if (!overlay_.MayHoldAfter(slot, basis.snapshot->position())) return {};
+  if (!tail_.MayHoldAfter(slot, basis.snapshot->position())) return {};
   const std::lock_guard lock(mutex_);
-  return overlay_.FindAfter(slot, basis.snapshot->position());
+  return tail_.FindAfter(slot, basis.snapshot->position());
 }
 
 Sequenced Sequencer::Submit(const Basis& basis, Submission submission) {
@@ -82,7 +82,7 @@ Sequenced Sequencer::Submit(std::span<Part> parts) {
   Trim(forgotten, parts.size());
   if (verdict != Verdict::kAccepted) return {verdict};
   if (!parts.front().submission.payload.empty()) Append(parts);
-  return {Verdict::kAccepted, std::max(tail_, parts.front().basis->snapshot->position())};
+  return {Verdict::kAccepted, std::max(last_, parts.front().basis->snapshot->position())};
 }
 
 std::optional<Position> Sequencer::SubmitPassing(const Basis& basis,
@@ -100,7 +100,7 @@ std::optional<Position> Sequencer::SubmitPassing(const Basis& basis,
   Trim(forgotten, 1);
   if (part.submission.payload.empty()) return std::nullopt;
   Append({&part, 1});
-  return tail_;
+  return last_;
 } catch (const Wait&) {
   return std::nullopt;
 } catch (const Error&) {
@@ -115,7 +115,7 @@ void Sequencer::Append(std::span<Part> parts) {
   for (const Part& part : parts) {
     const std::shared_ptr<Batch>& batch = part.submission.batch;
     batch->position = position;
-    overlay_.Add(batch);
+    tail_.Add(batch);
     for (Feed* feed : feeds_) {
       if (feed->collection_ == batch->collection) feed->Add(batch);
     }
@@ -164,7 +164,7 @@ void Sequencer::Tick(Term term) {
   const std::optional<int64_t> setback = Setback(replica_.clock(), stamp_);
   const int64_t idle_ms = setback ? std::abs(*setback - setback_ms_.value_or(stamp_.wall_ms))
                                   : StampMillis(replica::LocalTime::Now()) - stamp_.wall_ms;
-  if (tail_ <= replica_.applied() && idle_ms >= kIdleMs) {
+  if (last_ <= replica_.applied() && idle_ms >= kIdleMs) {
     Propose(effect::Encode({.body = effect::Tick{}}));
   }
 }
@@ -181,14 +181,14 @@ void Sequencer::Enter(Term term) {
   timestamps_.TakeOver(*store_.Current());
   const std::lock_guard bases(bases_mutex_);
   term_ = term;
-  tail_ = 0;
+  last_ = 0;
   stamp_ = replica_.LastStamp();
   setback_ms_.reset();
   stamped_at_ms_ = replica::LocalTime::Now().steady_ms;
   redefined_through_ = store_.Current()->position();
   // After a forced change, the store may be at an earlier position than it was.
   floor_ = crowded_at_ = oldest_open_ = newest_open_ = 0;
-  overlay_.Clear();
+  tail_.Clear();
   feeds_.clear();
   redefined_.clear();
   rules_.clear();
@@ -196,13 +196,13 @@ void Sequencer::Enter(Term term) {
 }
 
 void Sequencer::Trim(Batches& forgotten, size_t added) {
-  const auto full = [this] { return overlay_.bytes() > overlay_bytes_; };
+  const auto full = [this] { return tail_.bytes() > tail_bytes_; };
   floor_ = std::max<Position>(floor_, oldest_open_);
-  overlay_.Trim(floor_, full() ? SIZE_MAX : added * kUsuallyForgotten, forgotten);
+  tail_.Trim(floor_, full() ? SIZE_MAX : added * kUsuallyForgotten, forgotten);
   if (full()) {
     floor_ = std::max<Position>(floor_, newest_open_);
-    overlay_.Trim(floor_, SIZE_MAX, forgotten);
-    if (full()) crowded_at_ = tail_;
+    tail_.Trim(floor_, SIZE_MAX, forgotten);
+    if (full()) crowded_at_ = last_;
   }
   if (redefined_.empty()) return;
   const std::lock_guard bases(bases_mutex_);
@@ -223,7 +223,7 @@ Position Sequencer::Propose(std::string payload) {
   const replica::MajorityClock& clock = replica_.clock();
   const auto now = replica::LocalTime::Now();
   if (clock.known()) {
-    stamp_ = stamp_.Next(tail_ != 0 ? tail_ : replica_.applied(), StampMillis(now));
+    stamp_ = stamp_.Next(last_ != 0 ? last_ : replica_.applied(), StampMillis(now));
   }
   setback_ms_ = Setback(clock, stamp_, now);
   // A late tick tells a restore that this time really passed, and the clock did not jump.
@@ -241,7 +241,7 @@ Position Sequencer::Propose(std::string payload) {
 Position Sequencer::Append(std::string payload) {
   const auto position = replica_.Propose(term_, std::move(payload));
   if (!position) throw Wait{0, "leadership is being handed over"};
-  return tail_ = *position;
+  return last_ = *position;
 }
 
 void Sequencer::Authorize(const Caller& caller) const {
@@ -262,10 +262,10 @@ bool Sequencer::Authorizes(const Caller& caller) const try {
   return false;
 }
 
-// A read from before a Renew may be older than the overlay, which then cannot vouch for it.
+// A read from before a Renew may be older than the tail, which then cannot vouch for it.
 bool Sequencer::Changed(std::span<const Read> reads) const {
   return std::ranges::any_of(reads, [this](const Read& read) {
-    return read.position < floor_ || overlay_.FindAfter(read.slot, read.position).batch;
+    return read.position < floor_ || tail_.FindAfter(read.slot, read.position).batch;
   });
 }
 

@@ -1,6 +1,6 @@
 // Puts the work of parallel evaluators into one order: the log's. Thread-safe.
 //
-// Invariant: an evaluator's snapshot plus the overlay is the state at the end of the log. A
+// Invariant: an evaluator's snapshot plus the tail is the state at the end of the log. A
 // submission is logged only if nothing that it read has changed, so it would read the same at its
 // own position.
 #pragma once
@@ -21,11 +21,11 @@
 #include "store/store.h"
 #include "write/caller.h"
 #include "write/feed.h"
-#include "write/key_holders.h"
-#include "write/long_keys.h"
 #include "write/options.h"
-#include "write/overlay.h"
-#include "write/rules.h"
+#include "write/rules/key_holders.h"
+#include "write/rules/long_keys.h"
+#include "write/rules/rules.h"
+#include "write/tail.h"
 #include "write/timestamp_lease.h"
 
 namespace underway::write {
@@ -40,7 +40,7 @@ struct Wait {
 
 inline Wait HeldBack() { return {0, "a statement with a filter holds the collection", true}; }
 
-// What an evaluator stands on. The overlay keeps every later entry until it is closed.
+// What an evaluator stands on. The tail keeps every later entry until it is closed.
 struct Basis {
   Term term = 0;
   std::string_view ns;
@@ -68,7 +68,7 @@ struct Submission {
 enum class Verdict {
   kAccepted,
   kConflict,   // Something that it read has changed.
-  kOutrun,     // The overlay outgrew its limit and no longer reaches back to the basis.
+  kOutrun,     // The tail outgrew its limit and no longer reaches back to the basis.
   kRedefined,  // The collection's definition has changed.
   kHeldBack,   // By another statement's feed.
 };
@@ -83,7 +83,7 @@ class Sequencer {
   Sequencer(store::Store& store, replica::Replica& replica, const Options& options = {})
       : store_(store),
         replica_(replica),
-        overlay_bytes_(options.overlay_bytes),
+        tail_bytes_(options.tail_bytes),
         long_keys_(options.long_key_bytes) {}
 
   // AwaitRoom, Open, Submit and Log throw Wait, or kNotWritablePrimary once `term` is over.
@@ -94,9 +94,9 @@ class Sequencer {
 
   // Without a batch if the basis's snapshot holds the slot's latest value.
   Latest Find(const Basis& basis, std::string_view slot);
-  void Prefetch(std::string_view slot) const { overlay_.Prefetch(slot); }
+  void Prefetch(std::string_view slot) const { tail_.Prefetch(slot); }
 
-  History& history() { return overlay_.history(); }
+  History& history() { return tail_.history(); }
 
   // Also throws what its caller's `authorize` does.
   Sequenced Submit(const Basis& basis, Submission submission);
@@ -154,23 +154,23 @@ class Sequencer {
 
   store::Store& store_;
   replica::Replica& replica_;
-  const size_t overlay_bytes_;
+  const size_t tail_bytes_;
   LongKeys long_keys_;
   IndexLenders lenders_{store_, replica_};
 
   // A usual write takes this once, to submit.
   Spinning<std::mutex> mutex_;
-  Position tail_ = 0;                  // Of the last entry logged here.
+  Position last_ = 0;                  // Of the last entry logged here.
   std::optional<int64_t> setback_ms_;  // Of the last entry of this term.
   Stamp stamp_;                        // Of the last entry in the log.
   int64_t stamped_at_ms_ = 0;          // By the steady clock: when that was, or this term began.
   bool stamps_ = false;                // Whether the set has version 7, as of the last Enter.
-  Position floor_ = 0;                 // The overlay holds every entry after this.
+  Position floor_ = 0;                 // The tail holds every entry after this.
   Position redefined_through_ = 0;     // No user has changed after this.
-  Overlay overlay_;
+  Tail tail_;
   std::vector<Feed*> feeds_;
   TimestampLease timestamps_;
-  // Unless 0, unapplied entries up to here keep the overlay past its limit. Read without the lock.
+  // Unless 0, unapplied entries up to here keep the tail past its limit. Read without the lock.
   alignas(64) std::atomic<Position> crowded_at_;
 
   // Taken after `mutex_`, and never held while an entry is judged or logged.

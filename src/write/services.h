@@ -7,16 +7,16 @@
 #include "runtime/fair_queue.h"
 #include "runtime/timer.h"
 #include "write/changes.h"
-#include "write/definition_holds.h"
-#include "write/disk_room.h"
 #include "write/options.h"
-#include "write/pacer.h"
-#include "write/pinner.h"
+#include "write/rules/definition_holds.h"
+#include "write/rules/disk_room.h"
 #include "write/searches.h"
 #include "write/sequencer.h"
-#include "write/statement_jobs.h"
-#include "write/statement_turns.h"
-#include "write/transactions.h"
+#include "write/statements/pacer.h"
+#include "write/statements/statement_jobs.h"
+#include "write/statements/statement_turns.h"
+#include "write/transactions/pinner.h"
+#include "write/transactions/transactions.h"
 
 namespace underway::write {
 

@@ -4,7 +4,7 @@
 #include "base/operation.h"
 #include "effect/entry.h"
 #include "update/timestamps.h"
-#include "write/sessions.h"
+#include "write/sessions/sessions.h"
 
 namespace underway::write {
 namespace {

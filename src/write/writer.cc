@@ -4,9 +4,9 @@
 #include "update/timestamps.h"
 #include "write/execution.h"
 #include "write/expiry.h"
-#include "write/piece_writer.h"
 #include "write/services.h"
-#include "write/sessions.h"
+#include "write/sessions/sessions.h"
+#include "write/statements/piece_writer.h"
 
 namespace underway::write {
 namespace {

@@ -13,8 +13,8 @@
 #include "runtime/timer.h"
 #include "write/options.h"
 #include "write/request.h"
-#include "write/statement_jobs.h"
-#include "write/statement_turns.h"
+#include "write/statements/statement_jobs.h"
+#include "write/statements/statement_turns.h"
 
 namespace underway::store {
 class Store;

@@ -1,5 +1,5 @@
 #include "rig.h"
-#include "store/durable_snapshot.h"
+#include "store/files/durable_snapshot.h"
 
 #include <gmock/gmock.h>
 

@@ -3,7 +3,7 @@
 
 #include "job/build.h"
 #include "rig.h"
-#include "store/finished_indexes.h"
+#include "store/indexes/finished_indexes.h"
 
 namespace underway::crash {
 namespace {

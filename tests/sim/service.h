@@ -52,7 +52,7 @@ class Service {
 
   Process& process_;
   Term term_ = 0;  // In which it last wrote.
-  Data head_{};    // The documents with every write logged in that term: the overlay.
+  Data head_{};    // The documents with every write logged in that term: the tail.
   Position last_change_ = 0;
   std::deque<PendingWrite> writes_;
   std::deque<Read> unconfirmed_;

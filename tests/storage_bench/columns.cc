@@ -9,7 +9,7 @@
 #include "bson/key.h"
 #include "meter.h"
 #include "shapes.h"
-#include "store/document_scan.h"
+#include "store/documents/document_scan.h"
 #include "support/applied_store.h"
 #include "support/temp_dir.h"
 

@@ -2,7 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
-#include "store/document_scan.h"
+#include "store/documents/document_scan.h"
 #include "support/applied_store.h"
 #include "support/temp_dir.h"
 

@@ -16,12 +16,12 @@ MAY_READ = {
         "replica/restored_store.cc",
     },
     "tells this machine's time, and decides nothing by it": {
-        "command/aggregate.cc",
-        "command/handshake.cc",
-        "command/replica_set.cc",
+        "command/handlers/aggregate.cc",
+        "command/drivers/handshake.cc",
+        "command/handlers/replica_set.cc",
         "command/service.h",
-        "command/statistics.cc",
-        "command/topology.cc",
+        "command/handlers/statistics.cc",
+        "command/drivers/topology.cc",
     },
     "compares it with the kernel's stamp of a packet": {"wire/arrival.cc"},
     # ClockWitnessTest.TheArchiversWallClockNeitherRaisesNorNarrowsADoubt checks that reason.

@@ -164,7 +164,7 @@ def test_a_costly_filter_misses_no_match(db, verb):
 
 
 def test_a_scan_misses_no_match_however_much_others_write(db):
-    """Others write more than the overlay keeps, and more documents than a scan recalls."""
+    """Others write more than the tail keeps, and more documents than a scan recalls."""
     swap = open_one_of_two(db.c, size=1)
     db.c.insert_many({"_id": i, "size": 500_000} for i in range(300))
     slow = {"$expr": {"$and": [{"$size": {"$range": [0, "$size"]}}, "$open"]}}

@@ -1,4 +1,4 @@
-#include "store/leftovers.h"
+#include "store/indexes/leftovers.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -9,8 +9,8 @@
 #include "bson/builder.h"
 #include "bson/json.h"
 #include "collation/spec.h"
-#include "store/entry_tally.h"
-#include "store/leftovers.h"
+#include "store/indexes/entry_tally.h"
+#include "store/indexes/leftovers.h"
 #include "support/applied_store.h"
 #include "support/temp_dir.h"
 

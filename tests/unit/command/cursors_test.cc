@@ -1,10 +1,10 @@
-#include "command/cursors.h"
+#include "command/cursors/cursors.h"
 
 #include <gtest/gtest.h>
 
 #include "base/error.h"
 #include "bson/builder.h"
-#include "command/batches.h"
+#include "command/cursors/batches.h"
 
 namespace underway::command {
 namespace {

@@ -1,4 +1,4 @@
-#include "command/first_reads.h"
+#include "command/cursors/first_reads.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "command/read_relief.h"
+#include "command/drivers/read_relief.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "command/trailers.h"
+#include "command/drivers/trailers.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "command/write_numbers.h"
+#include "command/drivers/write_numbers.h"
 
 #include <gtest/gtest.h>
 

@@ -3,7 +3,7 @@
 
 #include "bson/key.h"
 #include "job/verdict.h"
-#include "store/duplicate_scan.h"
+#include "store/indexes/duplicate_scan.h"
 #include "unit/job/fixture.h"
 
 namespace underway::job {

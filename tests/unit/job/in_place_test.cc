@@ -1,4 +1,4 @@
-#include "job/in_place.h"
+#include "job/migration/in_place.h"
 
 #include <filesystem>
 
@@ -6,8 +6,8 @@
 #include "base/set_version.h"
 #include "effect/patch.h"
 #include "job/drain.h"
-#include "job/replay.h"
-#include "job/step_aside.h"
+#include "job/migration/replay.h"
+#include "job/migration/step_aside.h"
 #include "unit/job/fixture.h"
 
 namespace underway::job {

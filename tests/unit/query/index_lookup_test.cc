@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "bson/builder.h"
-#include "store/group_heads.h"
+#include "store/indexes/group_heads.h"
 #include "support/literals.h"
 #include "unit/query/fixture.h"
 

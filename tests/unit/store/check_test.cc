@@ -1,5 +1,5 @@
 // Checks of copies, and starts that must not take a failure for damage or remove a table.
-#include "store/check.h"
+#include "store/files/check.h"
 
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>

@@ -1,4 +1,4 @@
-#include "store/document_scan.h"
+#include "store/documents/document_scan.h"
 
 #include <fmt/format.h>
 
@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "base/metrics.h"
-#include "store/layer.h"
+#include "store/layers/layer.h"
 #include "store/rocks.h"
 #include "support/faulty_disk.h"
 #include "support/random_documents.h"

@@ -1,9 +1,9 @@
 #include <numeric>
 
 #include "base/operation.h"
-#include "store/gap_finder.h"
-#include "store/layer.h"
+#include "store/layers/layer.h"
 #include "store/rocks.h"
+#include "store/upkeep/gap_finder.h"
 #include "unit/store/fixture.h"
 
 namespace underway::store {

@@ -1,4 +1,4 @@
-#include "store/layer.h"
+#include "store/layers/layer.h"
 
 #include "unit/store/fixture.h"
 

@@ -2,7 +2,7 @@
 // failed.
 #include <thread>
 
-#include "store/check.h"
+#include "store/files/check.h"
 #include "support/faulty_disk.h"
 #include "unit/store/fixture.h"
 

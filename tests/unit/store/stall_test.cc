@@ -8,7 +8,7 @@
 #include "engine/properties.h"
 #include "engine/stalls.h"
 #include "store/database.h"
-#include "store/directory.h"
+#include "store/files/directory.h"
 #include "support/faulty_disk.h"
 #include "unit/store/fixture.h"
 

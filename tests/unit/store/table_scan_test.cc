@@ -2,7 +2,7 @@
 #include <fstream>
 #include <random>
 
-#include "store/document_scan.h"
+#include "store/documents/document_scan.h"
 #include "unit/store/fixture.h"
 
 namespace underway::store {

@@ -1,8 +1,8 @@
-#include "write/disk_room.h"
+#include "write/rules/disk_room.h"
 
 #include "replica/space.h"
 #include "unit/write/lone_writer.h"
-#include "write/piece_writer.h"
+#include "write/statements/piece_writer.h"
 
 namespace underway::write {
 namespace {

@@ -1,8 +1,8 @@
-#include "write/history.h"
+#include "write/transactions/history.h"
 
 #include <gtest/gtest.h>
 
-#include "write/overlay.h"
+#include "write/tail.h"
 
 namespace underway::write {
 namespace {

@@ -1,5 +1,5 @@
 #include "unit/write/lone_writer.h"
-#include "write/transaction.h"
+#include "write/transactions/transaction.h"
 
 #include "bson/key.h"
 #include "support/applied_store.h"

@@ -22,8 +22,7 @@ class LoneWriterTest : public testing::Test {
   static constexpr size_t kLongKeysBytes = 1 << 20;
   static constexpr const char* kNs = "db.c";
 
-  explicit LoneWriterTest(int set_version = kNewestSetVersion,
-                          size_t overlay_bytes = kMaxOverlayBytes)
+  explicit LoneWriterTest(int set_version = kNewestSetVersion, size_t tail_bytes = kMaxTailBytes)
       : member_([&] {
           member::Options options = test::LoneMember(dir_.path(), 64 << 20);
           options.set_version = set_version;
@@ -32,7 +31,7 @@ class LoneWriterTest : public testing::Test {
         services_(member_.store(), member_.replica(), pool_,
                   {.spill_directory = dir_.path(),
                    .atomic_documents = kAtomicDocuments,
-                   .overlay_bytes = overlay_bytes,
+                   .tail_bytes = tail_bytes,
                    .long_key_bytes = kLongKeysBytes}) {
     Await([&] { return term() != 0 && member_.replica().AllMembersRead(set_version); });
     services_.statement_jobs.OnTermChange();

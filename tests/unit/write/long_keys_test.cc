@@ -1,4 +1,4 @@
-#include "write/long_keys.h"
+#include "write/rules/long_keys.h"
 
 #include <gtest/gtest.h>
 

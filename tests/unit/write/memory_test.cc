@@ -3,9 +3,9 @@
 
 #include "base/memory_account.h"
 #include "base/memory_hold.h"
-#include "store/layer.h"
+#include "store/layers/layer.h"
 #include "unit/write/lone_writer.h"
-#include "write/transaction.h"
+#include "write/transactions/transaction.h"
 
 namespace underway::write {
 namespace {

@@ -1,10 +1,10 @@
-// Work that is slower than the overlay's reach. Here the overlay keeps no applied entry at all.
+// Work that is slower than the tail's reach. Here the tail keeps no applied entry at all.
 #include <gtest/gtest.h>
 
 #include "bson/key.h"
 #include "store/store.h"
 #include "unit/write/lone_writer.h"
-#include "write/transaction.h"
+#include "write/transactions/transaction.h"
 
 namespace underway::write {
 namespace {
@@ -14,7 +14,7 @@ using test::Val;
 
 class OutrunTest : public LoneWriterTest {
  protected:
-  OutrunTest() : LoneWriterTest(kNewestSetVersion, /*overlay_bytes=*/1) { InsertRange(0, 10); }
+  OutrunTest() : LoneWriterTest(kNewestSetVersion, /*tail_bytes=*/1) { InsertRange(0, 10); }
 
   void WriteElsewhere() { Insert({Doc("{}")}, "db.other"); }
   void Outrun() {
@@ -87,7 +87,7 @@ TEST_F(OutrunTest, ALargeCommitEnds) {
   EXPECT_EQ(Count("{}"), 10 + kInserts);
 }
 
-TEST_F(OutrunTest, WritersWaitWhileUnappliedEntriesFillTheOverlay) {
+TEST_F(OutrunTest, WritersWaitWhileUnappliedEntriesFillTheTail) {
   Position last = 0;
   member_.store().Run([&](store::Step&) {  // Nothing is applied meanwhile.
     Note("a");

@@ -10,7 +10,7 @@
 #include "member/member.h"
 #include "support/temp_dir.h"
 #include "unit/write/lone_member.h"
-#include "write/sessions.h"
+#include "write/sessions/sessions.h"
 #include "write/writer.h"
 
 namespace underway::write {
@@ -46,8 +46,8 @@ class SequencerTest : public testing::Test {
     }
   }
 
-  // Writes until the overlay no longer reaches back to any draft that is open now.
-  void Outrun() { Fill(18, kMaxOverlayBytes / 16); }
+  // Writes until the tail no longer reaches back to any draft that is open now.
+  void Outrun() { Fill(18, kMaxTailBytes / 16); }
 
   test::TempDir dir_;
   member::Member member_{test::LoneMember(dir_.path(), 256 << 20)};
@@ -97,10 +97,10 @@ TEST_F(SequencerTest, AnAttemptThatWasOutrunDoesNotRepeatItsRetry) {
 TEST_F(SequencerTest, EntriesThatNobodyNeedsDoNotCountAgainstADraft) {
   {
     const Draft earlier(sequencer_, term(), "db.c");
-    Fill(120, kMaxOverlayBytes / 128);
+    Fill(120, kMaxTailBytes / 128);
   }
   Draft slow(sequencer_, term(), "db.c");
-  Fill(3, kMaxOverlayBytes / 8);
+  Fill(3, kMaxTailBytes / 8);
   slow.StageSession("slow", "x");
   EXPECT_EQ(slow.Submit().verdict, Verdict::kAccepted);
 }

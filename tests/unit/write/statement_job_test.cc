@@ -3,7 +3,7 @@
 
 #include "bson/key.h"
 #include "unit/write/lone_writer.h"
-#include "write/statement_job.h"
+#include "write/statements/statement_job.h"
 
 namespace underway::write {
 namespace {

@@ -1,0 +1,182 @@
+#include "job/migration/digest.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "job/migration/copy_size.h"
+#include "job/scan.h"
+
+namespace underway::job {
+namespace {
+
+constexpr int64_t kLeastPieceDocuments = 50'000;
+constexpr int64_t kPiecesPerThread = 8;
+constexpr char kData = static_cast<char>(store::Section::kData);
+constexpr size_t kOldSlot = 0, kNewSlot = 1, kIdsSlot = 2;
+// Such a collection is read again sooner than a durable snapshot is taken, which lists every table.
+constexpr int64_t kMostSmallDocuments = 1000;
+constexpr int64_t kMostSmallBytes = 1 << 20;
+
+void AddDocument(Digest& digest, size_t slot, std::string_view key, uint32_t checksum) {
+  ++digest.count;
+  digest.documents += checksum;
+  if (slot == kNewSlot) digest.keys += Checksum(key);
+}
+
+void AddId(Digest& digest, std::string_view id_key, std::string_view cluster_key) {
+  ByteBuffer key;
+  key.assign(cluster_key);
+  key.append(id_key);
+  ++digest.count;
+  digest.keys += Checksum(key.view());
+}
+
+}  // namespace
+
+Comparison::Comparison(const Environment& env, catalog::CollectionId id) : env_(env), id_(id) {
+  const std::shared_ptr<const store::Snapshot> current = env.store.Current();
+  const store::CollectionView& collection = FindCollection(*current, id);
+  const store::Layout& layout = collection.layout();
+  ns_ = collection.definition().ns;
+  deferral_ = layout.deferral;
+  state_.targets = {layout.live.documents().prefix};
+  if (deferral_) state_.deferral = deferral_->buffer;
+  const bool both = !deferral_ || layout.released();
+  if (both && !layout.next) Fail(Code::kIndexBuildAborted, "the job's copy was dropped");
+  if (both) state_.targets.push_back(layout.next->documents().prefix);
+  if (both && layout.next->format.version == 2)
+    state_.targets.push_back(layout.next->targets[1].prefix);
+  if (!deferral_ && collection.count() <= kMostSmallDocuments &&
+      collection.bytes() <= kMostSmallBytes) {
+    ReadAtOnce(*current);
+    return;
+  }
+  Cut(collection);  // First, since on a slow disk it would age the checkpoint.
+  if (!Resume()) {
+    snapshot_ = store::DurableSnapshot::Take(env.store, id, state_.targets);
+    env.progress.Checkpointed();
+    state_.left = RangeSet({SlotRange(0).begin, SlotRange(state_.targets.size()).begin});
+    state_.digests.resize(state_.targets.size());
+  }
+  const uint64_t entries = deferral_ ? deferral_->documents * (state_.targets.size() - 1)
+                                     : collection.count() * state_.targets.size();
+  if (both) env.progress.BeginComparison(entries, state_.compared());
+  if (state_.left.empty()) return;
+  for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
+    sources_.emplace_back(
+        *snapshot_, state_.targets[slot],
+        slot == kIdsSlot || !both ? column::Paths::Whole() : column::Paths::Checksums());
+  }
+}
+
+void Comparison::ReadAtOnce(const store::Snapshot& snapshot) {
+  const store::KeyRange data = store::KeyRange::Within({&kData, 1});
+  for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
+    Digest& digest = state_.digests.emplace_back();
+    for (auto entry = snapshot.Scan(state_.targets[slot], data); entry.Valid(); entry.Next()) {
+      const std::string_view key = entry.key().substr(1);
+      slot == kIdsSlot
+          ? AddId(digest, key, entry.value())
+          : AddDocument(digest, slot, key, static_cast<uint32_t>(Checksum(entry.value())));
+    }
+  }
+}
+
+bool Comparison::Resume() {
+  snapshot_ = store::DurableSnapshot::Open(env_.store, id_);
+  std::optional<ComparisonCheckpoint> saved;
+  if (snapshot_) saved = DecodeComparison(snapshot_->Note());
+  if (!saved || saved->targets != state_.targets || saved->deferral != state_.deferral)
+    return false;
+  state_ = std::move(*saved);
+  LogInfo("the comparison of the copies of {} resumes after {} entries", ns_, state_.compared());
+  return true;
+}
+
+void Comparison::Cut(const store::CollectionView& collection) {
+  const int64_t pieces = std::min(collection.count() / kLeastPieceDocuments,
+                                  kPiecesPerThread * static_cast<int64_t>(env_.Threads()));
+  for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
+    for (const std::string& cut : collection.snapshot().SplitPoints(
+             state_.targets[slot], store::KeyRange::Within(std::string(1, kData)), pieces)) {
+      cuts_.push_back(SlotRange(slot).begin + cut.substr(1));
+    }
+    cuts_.push_back(SlotRange(slot).end);
+  }
+}
+
+bool Comparison::Advance() {
+  if (!state_.left.empty()) {
+    Round round(env_, state_.left.CutAt(cuts_), {});
+    round.Run([&] {
+      while (const std::optional<Range> piece = round.Claim()) Read(round, *piece, state_.digests);
+    });
+    state_.left.Remove(round.done());
+    snapshot_->SetNote(Encode(state_));
+    env_.progress.Checkpointed();
+    if (!state_.left.empty()) return true;
+  }
+  // The turn to switch may be long in coming.
+  sources_.clear();
+  if (snapshot_) snapshot_->ReleaseTables();
+  Judge();
+  return false;
+}
+
+void Comparison::Read(Round& round, Range piece, std::vector<Digest>& digests) {
+  const auto slot = static_cast<uint8_t>(piece.begin[0]);
+  const double share = env_.throttle.Weight(
+      1, env_.progress.ScanShare(env_.progress.Read().tally.comparable / digests.size()));
+  Round::Stride stride(round, &Tally::compared,
+                       digests.size() == 1 ? 0 : share / static_cast<double>(digests.size()));
+  Digest digest;
+  const std::shared_ptr<const store::Snapshot> current =
+      digests.size() == 1 ? env_.store.Current() : nullptr;
+  std::optional<GrowthMeter> meter;
+  if (current) meter.emplace(FindCollection(*current, id_));
+  for (store::DocumentScan scan(sources_[slot], sort::EntryRange(piece)); scan.Valid();
+       scan.Next()) {
+    slot == kIdsSlot ? AddId(digest, scan.key(), scan.document().bytes())
+                     : AddDocument(digest, slot, scan.key(), scan.checksum());
+    if (meter) meter->Add(scan.document());
+    if (!stride.Step(meter ? scan.document().bytes().size() : 0)) {
+      piece.end = piece.begin[0] + Successor(scan.key());
+      break;
+    }
+  }
+  const GrowthMeter::Sum sum = meter ? meter->Finish() : GrowthMeter::Sum();
+  digest.keys += sum.bytes;
+  round.Finish(RangeSet(std::move(piece)), [&] {
+    digests[slot].count += digest.count;
+    digests[slot].documents += digest.documents;
+    digests[slot].keys += digest.keys;
+    for (const auto& [index, rests] : sum.rests) {
+      rests_[index].plain += rests.plain;
+      rests_[index].compressed += rests.compressed;
+    }
+  });
+}
+
+void Comparison::Judge() const {
+  Digest old = state_.digests[kOldSlot];
+  if (deferral_) {
+    const auto documents = static_cast<uint64_t>(deferral_->documents);
+    if (!deferral_->released) {
+      if (old.count == documents) return;
+      Fail(Code::kInternalError, "the tables of {} hold {} documents, and not {}", ns_, old.count,
+           documents);
+    }
+    old = {documents, deferral_->checksums};
+  }
+  const Digest& copy = state_.digests[kNewSlot];
+  const Digest& ids = state_.digests.back();
+  if (old.count != copy.count || old.documents != copy.documents || ids.count != copy.count ||
+      ids.keys != copy.keys) {
+    Fail(Code::kDataCorruptionDetected,
+         "the new copy of {} differs from the old one, and is discarded: it has {} documents and "
+         "{} ids for {}",
+         ns_, copy.count, ids.count, old.count);
+  }
+}
+
+}  // namespace underway::job

@@ -1,0 +1,54 @@
+// Compares a migration's two copies at one snapshot, by sums of hashes that do not depend on the
+// order of the documents. It reads each document's checksum from the column files where it can.
+//
+// The copies are in different orders, so no part of one can be compared with a part of the other,
+// and sums from two snapshots do not add up. So the snapshot is durable, with the sums beside it.
+//
+// In place both copies stand still, so it runs twice: over the old copy before that is released,
+// and over the new one before the switch. The first reads whole documents, to measure their growth.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "job/checkpoint.h"
+#include "job/migration/copy_size.h"
+#include "job/round.h"
+#include "store/documents/document_scan.h"
+#include "store/files/durable_snapshot.h"
+
+namespace underway::job {
+
+// One thread. After a throw, use another.
+class Comparison {
+ public:
+  // Begins, or resumes. No target of the next copy may be buffering, or have anything left to
+  // drain.
+  Comparison(const Environment& env, catalog::CollectionId id);
+
+  // One round and its checkpoint. False once it has ended, and then it throws
+  // kDataCorruptionDetected unless both copies hold the same documents.
+  bool Advance();
+  uint64_t old_checksums() const { return state_.digests.front().documents; }
+  // Of a pass over the old copy alone. See copy_size.h.
+  GrowthMeter::Sum growth() const { return {state_.digests.front().keys, rests_}; }
+
+ private:
+  void ReadAtOnce(const store::Snapshot& snapshot);
+  bool Resume();
+  void Cut(const store::CollectionView& collection);
+  void Read(Round& round, Range piece, std::vector<Digest>& digests);
+  void Judge() const;
+
+  const Environment& env_;
+  const catalog::CollectionId id_;
+  std::string ns_;
+  std::optional<store::Deferral> deferral_;
+  std::unique_ptr<store::DurableSnapshot> snapshot_;  // Null for a small collection.
+  ComparisonCheckpoint state_;
+  std::deque<store::DocumentSource> sources_;  // By slot.
+  std::vector<std::string> cuts_;
+  std::map<store::Prefix, GrowthMeter::Sum::Rests> rests_;  // No checkpoint keeps them.
+};
+
+}  // namespace underway::job

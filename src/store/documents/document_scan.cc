@@ -1,0 +1,204 @@
+#include "store/documents/document_scan.h"
+
+#include <algorithm>
+#include <deque>
+#include <vector>
+
+#include "store/database.h"
+#include "store/documents/level.h"
+#include "store/files/durable_snapshot.h"
+#include "store/key_order.h"
+#include "store/rocks.h"
+
+namespace underway::store {
+
+struct DocumentSource::State {
+  // Without a snapshot, it reads all that the tables hold and nothing else.
+  State(const std::shared_ptr<Database>& held, const Snapshot* snapshot, Prefix documents,
+        column::Paths wanted)
+      : State(held, snapshot, documents, std::move(wanted), held->Pin(documents.family),
+              held->columns()) {}
+
+  State(std::shared_ptr<Database> held, const Snapshot* snapshot, Prefix documents,
+        column::Paths wanted, engine::PinnedFamily inputs, ColumnFiles& columns)
+      : database(std::move(held)),
+        snapshot(snapshot),
+        family(documents.family),
+        base(PrefixBytes(documents) + static_cast<char>(Section::kData)),
+        paths(std::move(wanted)),
+        sequence(snapshot != nullptr ? snapshot->version_->GetSequenceNumber() : UINT64_MAX),
+        pinned(std::move(inputs)) {
+    const KeyRange own = KeyRange::Within(base);
+    for (const rocksdb::LevelMetaData& level : pinned.tables->levels) {
+      bool first = true;
+      for (const Level::Table& table : level.files) {
+        if (table.largestkey < own.begin || table.smallestkey >= own.end) continue;
+        // Only this says when a table was ingested: its own records all have sequence number 0.
+        if (table.smallest_seqno > sequence) continue;
+        // Level 0 lists its tables newest first, and they may overlap.
+        if (std::exchange(first, false) || level.level == 0) {
+          levels.emplace_back(*database, columns, family, paths);
+        }
+        levels.back().Add(table);
+      }
+    }
+  }
+
+  // Of two versions of a key, the earlier input holds the newer.
+  std::vector<std::unique_ptr<ScanInput>> Read(const ScanBounds& bounds) {
+    std::vector<std::unique_ptr<ScanInput>> inputs;
+    if (snapshot != nullptr) {
+      for (const Layer* layer : {snapshot->changes_.get(), snapshot->layer_.get()}) {
+        if (layer != nullptr)
+          inputs.push_back(ReadLayer(layer->index(family), snapshot->epoch_, bounds));
+      }
+      for (const engine::EntryTree* memtable : pinned.memtables) {
+        inputs.push_back(ReadMemtable(*memtable, bounds));
+      }
+    }
+    for (Level& level : levels) inputs.push_back(level.Read(bounds));
+    return inputs;
+  }
+
+  const std::shared_ptr<Database> database;
+  const Snapshot* const snapshot;
+  const Family family;
+  const std::string base;
+  const column::Paths paths;
+  const uint64_t sequence;
+  // Taken after the snapshot. Whatever was flushed or compacted between has kept what that sees.
+  const engine::PinnedFamily pinned;
+  std::deque<Level> levels;
+};
+
+DocumentSource::DocumentSource(const CollectionView& collection, column::Paths paths)
+    : DocumentSource(collection.snapshot(), collection.layout().live.documents().prefix,
+                     std::move(paths)) {}
+
+DocumentSource::DocumentSource(const Snapshot& snapshot, Prefix documents, column::Paths paths)
+    : state_(std::make_unique<State>(snapshot.database_, &snapshot, documents, std::move(paths))) {}
+
+DocumentSource::DocumentSource(DurableSnapshot& snapshot, Prefix target, column::Paths paths)
+    : state_(std::make_unique<State>(snapshot.database_, nullptr, target, std::move(paths),
+                                     snapshot.TablesOf(target), snapshot.columns_)) {}
+
+DocumentSource::DocumentSource(Store& store, Prefix documents, column::Paths paths)
+    : state_(std::make_unique<State>(store.Current()->database_, nullptr, documents,
+                                     std::move(paths))) {}
+
+DocumentSource::~DocumentSource() = default;
+
+// Merges the inputs. One of them holds most keys, so a sorted list beats a heap: the first usually
+// stays first, which one comparison shows.
+struct DocumentScan::State {
+  struct Head {
+    ScanInput* input;
+    size_t age;
+  };
+
+  State(DocumentSource::State& source, const KeyRange& range)
+      : paths(source.paths),
+        bounds{source.base + range.begin,
+               range.end.empty() ? PrefixEnd(source.base) : source.base + range.end,
+               source.sequence} {
+    if (bounds.begin < bounds.end) inputs = source.Read(bounds);
+    for (size_t age = 0; age < inputs.size(); ++age) {
+      heads.insert(heads.begin(), {inputs[age].get(), age});
+      Move(0);
+    }
+  }
+
+  ScanInput& first() const { return *heads[0].input; }
+  int Compare(size_t a, size_t b) const {
+    return CompareBytes(heads[a].input->key(), heads[b].input->key());
+  }
+
+  // Moves one input on, and back into order. Tells whether it is in the same place, and alone at
+  // its key.
+  bool Move(size_t place) {
+    if (!heads[place].input->Next()) {
+      heads.erase(heads.begin() + static_cast<ptrdiff_t>(place));
+      return false;
+    }
+    for (size_t at = place; at + 1 < heads.size(); ++at) {
+      const int order = Compare(at, at + 1);
+      if (order < 0) return at == place;
+      if (order == 0 && heads[at].age < heads[at + 1].age) return false;
+      std::swap(heads[at], heads[at + 1]);
+    }
+    return false;
+  }
+
+  // To the newest version of the next key.
+  void Advance() {
+    while (!alone && heads.size() > 1 && Compare(0, 1) == 0) Move(1);
+    alone = Move(0);
+  }
+
+  uint32_t ClearEnd() const {
+    if (!alone || first().group() == nullptr) return 0;
+    const uint32_t end = first().end_row();
+    if (heads.size() == 1) return end;
+    const column::Keys& keys = first().group()->keys();
+    const std::string_view other = heads[1].input->key();
+    uint32_t row = first().row() + 1;
+    const auto clear = [&](uint32_t at) { return at < end && CompareBytes(keys[at], other) < 0; };
+    if (!clear(row)) return row;
+    constexpr uint32_t kLeap = 8;
+    while (clear(row + kLeap)) row += kLeap;
+    while (clear(++row)) continue;
+    return row;
+  }
+
+  const column::Paths& paths;
+  const ScanBounds bounds;
+  std::vector<std::unique_ptr<ScanInput>> inputs;
+  std::vector<Head> heads;  // The inputs that have a key, by key and then newest first.
+  bool alone = false;       // No other input is at the first one's key.
+  ByteBuffer assembled;
+};
+
+DocumentScan::DocumentScan(const DocumentSource& source, const KeyRange& range)
+    : state_(std::make_unique<State>(*source.state_, range)),
+      base_size_(source.state_->base.size()) {
+  Show();
+}
+
+DocumentScan::~DocumentScan() = default;
+
+[[gnu::flatten]] void DocumentScan::Merge() {
+  state_->Advance();
+  Show();
+}
+
+void DocumentScan::Show() {
+  State& s = *state_;
+  while (!s.heads.empty() && s.first().deleted()) s.Advance();
+  input_ = s.heads.empty() ? nullptr : &s.first();
+  if (!Valid()) return;
+  clear_end_ = s.ClearEnd();
+  ShowKey();
+}
+
+bson::View DocumentScan::document() {
+  if (!document_) {
+    ByteBuffer& room = state_->assembled;
+    const bool assembled = group() != nullptr && group()->Assemble(row(), room);
+    document_ = assembled ? bson::View(room.view()) : input_->StoredDocument();
+  }
+  return *document_;
+}
+
+bool DocumentScan::PlainOfDocument(std::span<column::PlainValue> out) {
+  return state_->paths.Plain(document(), out);
+}
+
+uint32_t DocumentScan::checksum() {
+  ScanInput& input = state_->first();
+  if (input.group() != nullptr) {
+    if (const std::optional<uint32_t> stored = input.group()->checksum(input.row())) return *stored;
+  }
+  return column::DocumentChecksum(input.StoredDocument());
+}
+
+}  // namespace underway::store

@@ -1,0 +1,80 @@
+#include "store/documents/warmer.h"
+
+#include "store/database.h"
+#include "store/rocks.h"
+
+namespace underway::store {
+namespace {
+
+constexpr size_t kBucketsPerPart = 16;
+
+}  // namespace
+
+Warmer::Warmer(std::shared_ptr<const Snapshot> snapshot, const CollectionView& collection,
+               size_t share, size_t shares)
+    : snapshot_(std::move(snapshot)), collection_(collection) {
+  for (const Target& target : collection_.layout().next->targets) {
+    cursors_.push_back(snapshot_->Scan(target.prefix, {}, Access::kCached));
+  }
+  engine::ValueCache& cache = snapshot_->database_->values();
+  bucket_ = cache.bucket_count() * share / shares;
+  end_bucket_ = cache.bucket_count() * (share + 1) / shares;
+  room_for_ids_ = cache.Count({}) < cache.most_items() / 2;
+}
+
+bool Warmer::CopyHot(bool read_blocks) {
+  return Next(Renaming::kCopyRead, [&](bson::View document) {
+    if (!read_blocks) return;
+    auto cursor = cursors_.begin();
+    for (const BoundTarget& bound : collection_.targets()) {
+      if (bound.live) continue;
+      entries_.Clear();
+      if (!bound.function->IsTooCostly(document))
+        bound.function->Generate(document, key_, entries_);
+      if (entries_.size() > 0) cursor->Seek(entries_[0].key);
+      ++cursor;
+    }
+  });
+}
+
+bool Warmer::MoveAll() {
+  return Next(Renaming::kMoveAll, [](bson::View /*document*/) {});
+}
+
+bool Warmer::Next(Renaming renaming, const std::function<void(bson::View)>& visit) {
+  // While a layer settles, the cache may hold a change under one copy's key and not the other's.
+  if (snapshot_->layer_) return false;
+  engine::ValueCache& cache = snapshot_->database_->values();
+  const Copy& next = *collection_.layout().next;
+  const auto base = [](const Target& target) {
+    return PrefixBytes(target.prefix) + static_cast<char>(Section::kData);
+  };
+  const std::string old_base = base(collection_.layout().live.documents());
+  const std::string ids_base = next.format.version == 2 ? base(next.targets[1]) : "";
+  const std::string new_base = base(next.documents());
+  const Epoch epoch = snapshot_->epoch_;
+  const size_t first = std::exchange(bucket_, std::min(bucket_ + kBucketsPerPart, end_bucket_));
+  // These wait for the end of the part, so that misses of the processor's cache overlap.
+  struct Id {
+    std::string key, cluster_key;
+    bool read;
+  };
+  std::vector<Id> ids;
+  std::string new_key;
+  cache.RenameItems(
+      first, bucket_, old_base, epoch, renaming, [&](std::string_view value, bool read) {
+        const bson::View document(value);
+        key_.Assign(next, document);
+        visit(document);
+        if (!ids_base.empty() && (read || room_for_ids_)) {
+          ids.push_back(
+              {std::string(ids_base).append(key_.id()), std::string(key_.cluster()), read});
+          cache.Prefetch(ids.back().key);
+        }
+        return std::string_view(new_key.assign(new_base).append(key_.bytes()));
+      });
+  for (const Id& id : ids) cache.Offer(id.key, epoch, id.cluster_key, id.read);
+  return bucket_ < end_bucket_;
+}
+
+}  // namespace underway::store

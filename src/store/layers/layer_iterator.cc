@@ -1,0 +1,100 @@
+#include "store/layers/layer_iterator.h"
+
+#include <rocksdb/perf_context.h>
+
+#include "base/check.h"
+
+namespace underway::store {
+namespace {
+
+using rocksdb::Slice;
+
+class LayerIterator : public rocksdb::Iterator {
+ public:
+  LayerIterator(std::unique_ptr<Iterator> base, const Layer::Index& index, Epoch snapshot,
+                const rocksdb::ReadOptions& options)
+      : base_(std::move(base)), index_(index), snapshot_(snapshot), options_(options) {}
+
+  bool Valid() const override { return !gave_up_ && (shown_ != nullptr || base_->Valid()); }
+  Slice key() const override { return shown_ != nullptr ? shown_->key : base_->key(); }
+  Slice value() const override { return shown_ != nullptr ? *shown_->value : base_->value(); }
+  rocksdb::Status status() const override {
+    return gave_up_ ? rocksdb::Status::Incomplete() : base_->status();
+  }
+
+  void Seek(const Slice& key) override {
+    forward_ = true;
+    base_->Seek(key);
+    at_ = index_.lower_bound(std::max(key.ToStringView(), Lower()));
+    Choose();
+  }
+  void SeekForPrev(const Slice& key) override {
+    forward_ = false;
+    base_->SeekForPrev(key);
+    const std::string_view last = key.ToStringView();
+    at_ = last < Upper() ? index_.upper_bound(last) : index_.lower_bound(Upper());
+    Choose();
+  }
+  void SeekToFirst() override { Seek(Lower()); }
+  void SeekToLast() override { SeekForPrev(Upper()); }
+  void Next() override { Move(true); }
+  void Prev() override { Move(false); }
+
+ private:
+  std::string_view Lower() const { return options_.iterate_lower_bound->ToStringView(); }
+  std::string_view Upper() const { return options_.iterate_upper_bound->ToStringView(); }
+
+  // The layer's next item within the bounds. Going backward, it lies just before `at_`.
+  const Layer::Item* Ahead() const {
+    if (at_ == (forward_ ? index_.end() : index_.begin())) return nullptr;
+    const Layer::Item* item = (forward_ ? at_ : std::prev(at_))->second;
+    return (forward_ ? item->key < Upper() : item->key >= Lower()) ? item : nullptr;
+  }
+  void MoveBase() { forward_ ? base_->Next() : base_->Prev(); }
+
+  void Move(bool forward) {
+    CHECK(forward == forward_);
+    if (shown_ == nullptr) MoveBase();
+    Choose();
+  }
+
+  // Leaves the base past any key that the layer decides.
+  void Choose() {
+    shown_ = nullptr;
+    gave_up_ = false;
+    for (uint64_t skipped = 1; base_->Valid() || base_->status().ok(); ++skipped) {
+      const Layer::Item* item = Ahead();
+      if (item == nullptr) return;
+      const int order = base_->Valid() ? base_->key().compare(item->key) : forward_ ? 1 : -1;
+      if (forward_ ? order < 0 : order > 0) return;
+      forward_ ? ++at_ : --at_;
+      if (item->ShowsAt(snapshot_)) {
+        if (order == 0) MoveBase();
+        shown_ = item->value ? item : nullptr;
+        if (!item->value) ++rocksdb::get_perf_context()->internal_delete_skipped_count;
+      }
+      gave_up_ = shown_ == nullptr && skipped == options_.max_skippable_internal_keys;
+      if (shown_ != nullptr || gave_up_) return;
+    }
+  }
+
+  const std::unique_ptr<Iterator> base_;
+  const Layer::Index& index_;
+  const Epoch snapshot_;
+  const rocksdb::ReadOptions& options_;
+  bool forward_ = true;
+  bool gave_up_ = false;
+  Layer::Index::const_iterator at_;
+  const Layer::Item* shown_ = nullptr;  // If null, the base's entry is the current one.
+};
+
+}  // namespace
+
+std::unique_ptr<rocksdb::Iterator> OverLayer(std::unique_ptr<rocksdb::Iterator> base,
+                                             const Layer& layer, Family family, Epoch snapshot,
+                                             const rocksdb::ReadOptions& options) {
+  if (layer.index(family).empty()) return base;
+  return std::make_unique<LayerIterator>(std::move(base), layer.index(family), snapshot, options);
+}
+
+}  // namespace underway::store

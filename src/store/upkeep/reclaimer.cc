@@ -1,0 +1,168 @@
+#include "store/upkeep/reclaimer.h"
+
+#include "base/logging.h"
+#include "base/pool.h"
+#include "store/database.h"
+#include "store/schema.h"
+#include "store/store.h"
+
+namespace underway::store {
+namespace {
+
+// A round costs a barrier, so drops that come together share one.
+constexpr auto kRoundInterval = std::chrono::milliseconds(500);
+// Side buffers are small, and busy memtables are soon flushed anyway. So those wait for a flush.
+constexpr auto kSideBufferPatience = std::chrono::seconds(15);
+constexpr auto kRetryInterval = std::chrono::seconds(10);
+
+}  // namespace
+
+Reclaimer::Reclaimer(Store& store) : store_(store) {}
+
+void Reclaimer::Stop() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  wake_.notify_all();
+  store_.Current()->database_->db().DisableManualCompaction();
+  if (thread_.joinable()) thread_.join();
+}
+
+void Reclaimer::Observe(const Snapshot& published) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(database_, published.database_.get()) != published.database_.get()) {
+    garbage_since_.clear();
+    observed_ = {};
+    eras_.clear();
+    parts_.clear();
+  }
+  if (eras_.size() == eras_.capacity()) {
+    ForgetEras();
+    eras_.reserve(2 * eras_.size());
+  }
+  eras_.push_back({published.schema_, published.version_->GetSequenceNumber(),
+                   published.schema_->prefixes.next});
+  const bool idle = garbage_since_.empty();
+  Garbage::Diff(
+      observed_, published.garbage(), [&](uint32_t id, const Family* old, const Family* now) {
+        if (now == nullptr) garbage_since_.erase({*old, id});
+        if (old == nullptr)
+          garbage_since_[{*now, id}] = newest_garbage_ = published.version_->GetSequenceNumber();
+      });
+  observed_ = published.garbage();
+  if (!idle || garbage_since_.empty()) return;
+  if (!stopping_ && !thread_.joinable()) thread_ = std::thread([this] { Work(); });
+  wake_.notify_all();
+}
+
+void Reclaimer::ObservePart(const Snapshot& part) {
+  const std::lock_guard lock(mutex_);
+  if (database_ == part.database_.get()) parts_.emplace_back(part.schema_);
+}
+
+bool Reclaimer::HasReaders(uint64_t before, const std::set<catalog::CollectionId>& collections) {
+  const std::lock_guard lock(mutex_);
+  ForgetEras();
+  const auto has_one = [&](const std::weak_ptr<const Schema>& part) {
+    const std::shared_ptr<const Schema> schema = part.lock();
+    return schema &&
+           std::ranges::any_of(collections, [&](auto id) { return schema->Find(id) != nullptr; });
+  };
+  return (!eras_.empty() && eras_.front().began < before) || std::ranges::any_of(parts_, has_one);
+}
+
+void Reclaimer::ForgetEras() {
+  std::erase_if(parts_, [](const auto& schema) { return schema.expired(); });
+  std::erase_if(eras_, [](const Era& era) { return era.schema.expired(); });
+}
+
+// It also brings `eras_` up to date.
+uint64_t Reclaimer::OldestSnapshot(const Database& database) {
+  uint64_t oldest = 0;
+  CHECK(database.db().GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &oldest));
+  const std::lock_guard lock(mutex_);
+  ForgetEras();
+  return oldest;
+}
+
+bool Reclaimer::IsSeen(Prefix prefix, uint64_t since, uint64_t oldest_snapshot) const {
+  const auto first = std::ranges::upper_bound(eras_, prefix.id, {}, &Era::next_prefix);
+  const auto sees = [&](const std::weak_ptr<const Schema>& part) {
+    const std::shared_ptr<const Schema> schema = part.lock();
+    return schema && schema->owners.contains(prefix.id);
+  };
+  return oldest_snapshot < since &&
+         ((first != eras_.end() && first->began < since) || std::ranges::any_of(parts_, sees));
+}
+
+std::map<Prefix, uint64_t> Reclaimer::Seen(const Database& database) {
+  const uint64_t oldest = OldestSnapshot(database);
+  const std::lock_guard lock(mutex_);
+  std::map<Prefix, uint64_t> seen;
+  for (const auto& [prefix, since] : garbage_since_) {
+    if (database_ == &database && IsSeen(prefix, since, oldest)) seen.emplace(prefix, since);
+  }
+  return seen;
+}
+
+std::vector<Prefix> Reclaimer::Unseen(const Database& database) {
+  const uint64_t oldest = OldestSnapshot(database);
+  const std::lock_guard lock(mutex_);
+  std::vector<Prefix> unseen;
+  for (const auto& [prefix, since] : garbage_since_) {
+    if (database_ == &database && !IsSeen(prefix, since, oldest)) unseen.push_back(prefix);
+  }
+  return unseen;
+}
+
+bool Reclaimer::FreeGarbage() {
+  const std::lock_guard freeing(freeing_);
+  const std::shared_ptr<Database> database = store_.Current()->database_;
+  const std::vector<Prefix> unseen = Unseen(*database);
+  if (!unseen.empty()) {
+    if (!database->IsDurable(NewestGarbage())) store_.Barrier();
+    database->Free(unseen);
+    store_.Run([&](Step& step) {
+      if (step.before().database_ != database) return;
+      for (const Prefix prefix : unseen) step.Forget(prefix);
+    });
+  }
+  return store_.Current()->garbage().empty();
+}
+
+uint64_t Reclaimer::NewestGarbage() const {
+  const std::lock_guard lock(mutex_);
+  return newest_garbage_;
+}
+
+bool Reclaimer::OnlySideBuffersAwaitFlush() const {
+  const auto side = [](const auto& entry) { return entry.first.family == Family::kSide; };
+  return std::ranges::all_of(garbage_since_, side) &&
+         !store_.Current()->database_->IsDurable(newest_garbage_);
+}
+
+void Reclaimer::Work() {
+  NameThread("reclaim");
+  std::unique_lock lock(mutex_);
+  Clock::duration pause = kRoundInterval;
+  while (true) {
+    wake_.wait(lock, [&] { return stopping_ || !garbage_since_.empty(); });
+    const Deadline patient_until = Clock::now() + kSideBufferPatience;
+    do {
+      if (wake_.wait_for(lock, pause, [&] { return stopping_; })) return;
+    } while (Clock::now() < patient_until && OnlySideBuffersAwaitFlush());
+    lock.unlock();
+    try {
+      FreeGarbage();
+      pause = kRoundInterval;
+      lock.lock();
+    } catch (const Error& error) {
+      pause = kRetryInterval;
+      lock.lock();
+      if (!stopping_) LogWarning("dropped data is not freed yet: {}", error.what());
+    }
+  }
+}
+
+}  // namespace underway::store
