@@ -8,6 +8,7 @@ release=${1:-0.5.2}
 declare -A commits=(
   [0.5.2]=287907e4903843616139c09f7e014afab729ed81
   [0.6.0]=35523cbcf65242ef247b22bcef1d69edcb42956b
+  [0.6.1]=637b8259ed91822b93b1e413404011da2a2afdef
 )
 commit=${commits[$release]}
 cache=${XDG_CACHE_HOME:-$HOME/.cache}/underway

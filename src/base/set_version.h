@@ -14,8 +14,10 @@ inline constexpr int kSetVersion6 = 6;
 inline constexpr int kSetVersion7 = 7;
 // Release 0.6.1.
 inline constexpr int kSetVersion8 = 8;
+// Release 0.7.0.
+inline constexpr int kSetVersion9 = 9;
 
 // The newest that this binary reads.
-inline constexpr int kNewestSetVersion = kSetVersion8;
+inline constexpr int kNewestSetVersion = kSetVersion9;
 
 }  // namespace underway

@@ -19,7 +19,7 @@ namespace fs = std::filesystem;
 // change, and a job's checkpoint may be in a file. Since 4, the catalog may be in parts. Since 5,
 // garbage has records of its own, and tables may be ingested before their prefix is durable.
 // From 4 on, it rises with the set version, which the log beside the store may have reached.
-constexpr uint64_t kVersion = 8;
+constexpr uint64_t kVersion = 9;
 static_assert(kVersion == kNewestSetVersion);
 // A copy, which has no generation, follows a barrier, and holds only what its set version allows.
 // So a member that is yet to be upgraded can install it. This is its version below set version 4.
