@@ -65,7 +65,7 @@ else
 	$(PYTEST) --durations=10 -m "$(MARKS)" $(TESTS)
 endif
 
-# The README's known issues. Each test must fail.
+# The known issues. Each test must fail.
 test-known: underway python
 	$(PYTEST) tests/known
 

@@ -1,4 +1,4 @@
-"""Marks the tests of the README's known issues. Each asserts the right behaviour."""
+"""Marks the tests of the known issues. Each asserts the right behaviour."""
 
 import pytest
 from pymongo.errors import OperationFailure
