@@ -18,7 +18,7 @@ export TSAN_OPTIONS := halt_on_error=1 intercept_memcmp=0 history_size=7 suppres
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 
-.PHONY: underway configure programs python mongodb older-release setup test test-unit test-e2e test-known \
+.PHONY: underway configure programs python mongodb rclone older-release setup test test-unit test-e2e test-known \
   test-clients lint lint-quick tidy demo compare install package clean
 
 underway: configure
@@ -39,12 +39,16 @@ python:
 mongodb:
 	@tools/mongodb-env.sh
 
+# A test runs the manual's recipe for object stores with it.
+rclone:
+	@tools/rclone-env.sh
+
 older-release:
 	@tools/older-release.sh 0.5.2 >/dev/null
 	@tools/older-release.sh 0.6.0 >/dev/null
 
 # Installs all that the checks need, so that they can then run side by side.
-setup: python mongodb
+setup: python mongodb rclone
 	tools/install-packages.sh build lint browser
 	tools/node-env.sh tools/javascript javascript
 	tools/clients-env.sh
@@ -56,7 +60,7 @@ test-unit: programs
 
 # TESTS names files or folders, and MARKS is an expression of pytest's marks. Without it, the timed
 # tests run last, by themselves. pytest exits with 5 if a pass has no test.
-test-e2e: underway python mongodb older-release
+test-e2e: underway python mongodb rclone older-release
 	@tools/install-packages.sh browser
 ifeq ($(MARKS),)
 	$(PYTEST) --durations=10 -m "not timed" $(TESTS) || [ $$? = 5 ]

@@ -32,6 +32,7 @@ archive::Progress ShownOn(ProgressDisplay& display) {
 struct RunArchive : SetOptions {
   void AddTo(CLI::App& command) {
     command.add_option("directory", directory, "The archive; missing or empty at first")
+        ->check(LocalPath)
         ->required();
     command.add_option("--keep-hours", keep_hours, "How far back restores must reach")
         ->check(CLI::Range(0.0, 1e6))
@@ -57,7 +58,7 @@ struct RunArchive : SetOptions {
 
 struct Inspect : CommonOptions {
   void AddTo(CLI::App& command) {
-    command.add_option("directory", directory, "The archive")->required();
+    command.add_option("directory", directory, "The archive")->check(LocalPath)->required();
     AddJson(command);
   }
 

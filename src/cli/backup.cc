@@ -90,7 +90,9 @@ constexpr std::string_view kLacksUniqueIndex =
 
 struct Backup : SetOptions {
   void AddTo(CLI::App& command) {
-    command.add_option("directory", directory, "Where to put it; missing or empty")->required();
+    command.add_option("directory", directory, "Where to put it; missing or empty")
+        ->check(LocalPath)
+        ->required();
     CLI::Option* one = command.add_option(
         "--from", from,
         "The member to copy, as it is, even without a leader; else a follower that has every "
@@ -98,6 +100,7 @@ struct Backup : SetOptions {
     command
         .add_option("--salvage", stopped,
                     "Instead, the directories of a set's stopped members, which may all be damaged")
+        ->check(LocalPath)
         ->excludes(one);
     command.add_flag("--accept-data-loss", accept_loss,
                      "If every member is damaged, save what is left even if that is not all");
@@ -383,8 +386,10 @@ struct Backup : SetOptions {
 struct Restore : CommonOptions {
   void AddTo(CLI::App& command) {
     command.add_option("backup", backup, "What `underway backup` or `underway archive` made")
+        ->check(LocalPath)
         ->required();
     command.add_option("--dir", directory, "A new member's directory; missing or empty")
+        ->check(LocalPath)
         ->required();
     command.add_option("--at", time, "For an archive: the time, such as 2027-01-08T13:05:00.250Z");
     AddJson(command);

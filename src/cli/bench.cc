@@ -94,10 +94,14 @@ class Bench : public SetOptions {
     bench::TrafficOptions& traffic = options_.traffic;
     command.add_option("--rate", traffic.rate, "Operations a second, open loop; 0 is closed loop")
         ->check(CLI::Range(0.0, 1e7));
-    command.add_option("--rate-file", options_.files.rate,
-                       "Read every second: a number replaces --rate, and \"stop\" ends the waits");
-    command.add_option("--progress-file", options_.files.progress,
-                       "Gets a line of JSON about the traffic every ten seconds");
+    command
+        .add_option("--rate-file", options_.files.rate,
+                    "Read every second: a number replaces --rate, and \"stop\" ends the waits")
+        ->check(LocalPath);
+    command
+        .add_option("--progress-file", options_.files.progress,
+                    "Gets a line of JSON about the traffic every ten seconds")
+        ->check(LocalPath);
     command.add_option("--sessions", traffic.sessions, "Operations in flight, at most")
         ->check(CLI::Range(2, 100'000));
     command.add_option("--threads", traffic.threads, "Threads that drive them")

@@ -1,4 +1,5 @@
 #include "cli/local_set.h"
+#include "cli/options.h"
 
 #include <fcntl.h>
 #include <sys/prctl.h>
@@ -70,7 +71,9 @@ pid_t Spawn(std::vector<std::string> words, const std::filesystem::path& log_pat
 }  // namespace
 
 void LocalSet::Options::AddTo(CLI::App& command) {
-  command.add_option("--dir", dir, "Holds each member's data and log")->required();
+  command.add_option("--dir", dir, "Holds each member's data and log")
+      ->check(LocalPath)
+      ->required();
   command.add_option("--members", members, "How many members")->check(CLI::Range(1, 7));
   command.add_option("--port", port, "The first member's port")->check(CLI::Range(1, 65529));
   command.add_option("serve-flags", serve_flags, "After --, flags for each `underway serve`");

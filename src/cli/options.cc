@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 #include <map>
 #include <mutex>
@@ -98,6 +99,26 @@ client::Namespace ParseNamespace(std::string_view text) try {
 
 void CheckScope(const std::string& scope) {
   if (!scope.empty()) ParseNamespace(scope.find('.') != std::string::npos ? scope : scope + ".c");
+}
+
+// As for scp and rclone, a colon before the first slash makes an address. The exceptions are the
+// colons of a time of day, and a folder that is already there.
+std::string LocalPath(const std::string& text) {
+  const std::string first = text.substr(0, text.find('/'));
+  const size_t colon = first.find(':');
+  if (colon == std::string::npos) return "";
+  const auto is_digit = [&](size_t at) {
+    return at < first.size() && first[at] >= '0' && first[at] <= '9';
+  };
+  const bool is_time = is_digit(colon - 2) && is_digit(colon - 1) && is_digit(colon + 1) &&
+                       is_digit(colon + 2) && !is_digit(colon + 3);
+  std::error_code unreadable;
+  if (is_time || (!first.ends_with(':') && std::filesystem::exists(first, unreadable))) return "";
+  return fmt::format(
+      "{}:... is an address, and only a local folder will do. Copy to and from an object store "
+      "with "
+      "a tool such as rclone, as docs/archives.md shows. For a folder of that name, put ./ first",
+      Printable(first.substr(0, colon)));
 }
 
 void AddNoWait(CLI::App& command, bool& no_wait) {

@@ -46,6 +46,10 @@ client::Namespace ParseNamespace(std::string_view text);
 // The same for a scope, which may also be a DATABASE, or empty for the whole set.
 void CheckScope(const std::string& scope);
 
+// Checks an option that names a folder. It refuses the address of an object store or of another
+// machine, which would be taken for a local folder with an odd name.
+std::string LocalPath(const std::string& text);
+
 void AddNoWait(CLI::App& command, bool& no_wait);
 void AddRateLimit(CLI::App& command, int64_t& docs_per_second);
 

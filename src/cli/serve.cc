@@ -9,6 +9,7 @@
 #include "base/pages.h"
 #include "base/set_time.h"
 #include "cli/commands.h"
+#include "cli/options.h"
 #include "cli/page_warmer.h"
 #include "cli/sentinel.h"
 #include "cli/stop_signals.h"
@@ -240,6 +241,7 @@ void AddServe(CLI::App& app) {
   member::Options& member = options->member;
   CLI::App& serve = *app.add_subcommand("serve", "Run one member of a set");
   serve.add_option("--dir", member.directory, "The member's directory; created if missing")
+      ->check(LocalPath)
       ->required();
   serve.add_option("--listen", options->server.address, "HOST:PORT, for clients and members")
       ->required();

@@ -530,7 +530,7 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
   auto error = StatementErrorOf([&] {
     if (!selection) {
       selection = std::make_unique<Selection>(*planned.action, draft.basis(), services_, operation_,
-                                              permit_);
+                                              permit_, DocumentsAtOnce(request_.docs_per_second));
     }
     fits = selection->Refresh(lock);
   });

@@ -46,7 +46,7 @@ std::unique_ptr<const query::TextMatch> TextMatchOf(const Action& action, const 
 }  // namespace
 
 Selection::Selection(const Action& action, const Basis& basis, Services& services,
-                     Operation& operation, Permit& permit)
+                     Operation& operation, Permit& permit, size_t most_documents)
     : action_(action),
       ns_(basis.ns),
       rules_(basis.rules),
@@ -54,6 +54,8 @@ Selection::Selection(const Action& action, const Basis& basis, Services& service
       operation_(operation),
       multi_(action.statement().multi),
       sorted_(!action.statement().sort.empty()),
+      most_documents_(
+          std::min<size_t>(multi_ ? most_documents : SIZE_MAX, services.options.atomic_documents)),
       permit_(permit),
       planned_at_(basis.snapshot),
       text_(TextMatchOf(action, basis)),
@@ -337,8 +339,7 @@ void Selection::Record(const std::string& id_key, std::optional<Match> match) {
   if (totals_.weight > kMaxSmallSelectionBytes && !permit_.TryTake()) throw NeedsPermit{};
   const bool past = totals_.stated_bytes > services_.options.atomic_bytes ||
                     totals_.effect_bytes > kEffectsPerDocument * services_.options.atomic_bytes ||
-                    totals_.entry_bytes > kMaxAtomicEntryBytes ||
-                    matches_.size() > services_.options.atomic_documents;
+                    totals_.entry_bytes > kMaxAtomicEntryBytes || matches_.size() > most_documents_;
   if (!past || matches_.size() == 1) return;
   if (!multi_) Fail(Code::kExceededMemoryLimit, "too many documents began to match during a scan");
   too_large_ = true;

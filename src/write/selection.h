@@ -46,9 +46,10 @@ class Selection {
   // Thrown by Refresh if it would outgrow kMaxSmallSelectionBytes and another has the permit.
   struct NeedsPermit {};
 
-  // `action`, `operation` and `permit` must outlive it.
+  // `action`, `operation` and `permit` must outlive it. A multi statement that would change more
+  // than `most_documents` is too large to be atomic.
   Selection(const Action& action, const Basis& basis, Services& services, Operation& operation,
-            Permit& permit);
+            Permit& permit, size_t most_documents);
   ~Selection();
 
   // Brings the matches up to date. With `lock`, the collection's other writers then wait until the
@@ -141,6 +142,7 @@ class Selection {
   Operation& operation_;
   const bool multi_;
   const bool sorted_;
+  const size_t most_documents_;
   // One each for the plan's documents and the feed's, which two threads evaluate at once. Neither
   // is set for the sort {$natural: 1}.
   std::optional<query::SortKey> plan_sort_, feed_sort_;

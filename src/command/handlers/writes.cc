@@ -163,6 +163,9 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
       Fail(Code::kInvalidOptions, "docsPerSecond is for a write to many documents with {}",
            write::kRunAsJob);
     }
+    if (request.in_transaction && *rate != 0) {
+      Fail(Code::kInvalidOptions, "a transaction takes effect at once, so it has no docsPerSecond");
+    }
     write.docs_per_second = *rate;
   }
   if (write.may_run_as_job && call.acknowledged()) {

@@ -4,6 +4,7 @@
 // requests are about, a large one logs short entries and keeps only a few in flight.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <deque>
 #include <optional>
@@ -14,6 +15,12 @@ namespace underway::write {
 
 // What an entry costs the members, in bytes: each document also takes keys and index entries.
 inline size_t Weight(size_t bytes, size_t documents) { return bytes + 512 * documents; }
+
+// The most documents that a statement with this limit changes at once, as a job or not.
+inline size_t DocumentsAtOnce(int64_t docs_per_second) {
+  constexpr int64_t kBatchesPerSecond = 20;
+  return docs_per_second == 0 ? SIZE_MAX : std::max<size_t>(docs_per_second / kBatchesPerSecond, 1);
+}
 
 // Whether this member has lately answered a small request. Thread-safe.
 class SmallRequests {

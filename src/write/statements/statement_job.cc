@@ -22,7 +22,6 @@ constexpr int kLeastPlanUse = 5;
 constexpr auto kLeastPlanLife = std::chrono::seconds(1);
 // A limited job makes up for this much lost time, so that timers and commits do not lower its rate.
 constexpr auto kRateCredit = std::chrono::milliseconds(100);
-constexpr int64_t kLimitedBatchesPerSecond = 20;
 constexpr int64_t kResumesBeforeHold = 3;
 constexpr auto kHoldPerResume = std::chrono::seconds(5);
 constexpr auto kLongestHold = std::chrono::seconds(60);
@@ -372,10 +371,7 @@ bool StatementJob::IsAsPlanned(std::string_view id_key, bson::View document) con
 
 // If it throws, `next` still agrees with `draft`.
 void StatementJob::Visit(Draft& draft, StatementProgress& next) {
-  size_t limit = batch_limit_;
-  if (next.docs_per_second > 0) {
-    limit = std::clamp<size_t>(next.docs_per_second / kLimitedBatchesPerSecond, 1, limit);
-  }
+  const size_t limit = std::min(batch_limit_, DocumentsAtOnce(next.docs_per_second));
   if (merge_) return merge_->Stage(draft, next, limit, pacer_.EntryWeight());
   for (const bson::Document& id : walk_->ahead() | std::views::take(limit)) {
     if (draft.weight() >= pacer_.EntryWeight()) return;

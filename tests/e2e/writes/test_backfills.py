@@ -8,8 +8,9 @@ import pytest
 from cut_tools import fault, start
 from harness import underway, wait_until
 from job_tools import make_leader
+from refusals import refused
 from relay import relay, reply_to
-from statement_tools import ROWS, SMALL_ATOMIC, counts, load, running, slow_one
+from statement_tools import AS_JOB, ROWS, SMALL_ATOMIC, counts, load, running, slow_one
 
 UNMARKED = '{"raised": {"$exists": false}}'
 RAISE = '{"$inc": {"n": 1}, "$set": {"raised": true}}'
@@ -37,6 +38,31 @@ def test_a_fleet_stops_at_a_failure_and_a_second_run_repeats_nothing(make_set, t
         assert counts(collection) == {1: 10}
         assert collection.distinct("twice") == [2]
     assert roll("delete", "shop.misspelt", "{}") == ["failed", "skipped", "skipped"]
+
+
+@pytest.mark.parametrize("words", [("update", UNMARKED, RAISE), ("delete", UNMARKED)])
+def test_a_limit_holds_for_a_statement_that_could_be_atomic(make_set, words):
+    """KB1911"""
+    members = make_set(1)
+    collection = members.client.shop.c
+    collection.insert_many({"_id": n, "n": 0} for n in range(1000))
+    command = (words[0], "shop.c", *words[1:], "--uri", members.uri, "--docs-per-second")
+    underway(*command, 1, "--no-wait")
+    assert running(members.leader())["docsPerSecond"] == 1
+    assert collection.count_documents({"n": 0}) > 900
+    underway(*command, 1_000_000)
+    assert collection.count_documents({"n": 0}) == 0
+
+    collection.insert_many({"n": 0} for _ in range(50))
+    assert "50 documents at once" in underway(*command, 1000).stderr
+
+
+def test_a_transaction_refuses_a_limit(db):
+    db.c.insert_many([{}, {}])
+    limited = {"deletes": [{"q": {}, "limit": 0}], "docsPerSecond": 1, **AS_JOB}
+    with db.client.start_session() as session, refused(72, "docsPerSecond"):
+        session.with_transaction(lambda _: db.command("delete", "c", session=session, **limited))
+    assert db.c.count_documents({}) == 2
 
 
 def test_a_second_run_joins_the_job_after_a_crash_and_sets_its_rate(make_set):
