@@ -80,7 +80,7 @@ set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS /var/lib/dpkg/sta
 target_compile_definitions(uw_text PRIVATE SNOWBALL_VERSION="${snowball}")
 module(index catalog filter text)
 module(column bson)
-module(engine runtime)
+module(engine bson)
 # See src/engine/upkeep_compressor.cc.
 target_link_options(uw_engine INTERFACE
                     -Wl,--wrap=LZ4_compress_fast_continue,-u,__wrap_LZ4_compress_fast_continue)

@@ -80,7 +80,15 @@ Writer::Writer(std::function<void(std::string_view)> append, Limits limits)
 
 Writer::~Writer() = default;
 
+void Writer::Omit(std::string_view key, uint64_t table_bytes) {
+  if (std::exchange(rows_to_omit_, limits_.group_rows / kFirstGroupDivisor + 1) != 0) return;
+  if (rows_ != 0) EndGroup(table_bytes);
+  PutBytes(index_, key);
+  Extent{}.Put(index_);
+}
+
 void Writer::Add(std::string_view key, std::optional<bson::View> document, uint64_t table_bytes) {
+  if (rows_to_omit_ != 0 && --rows_to_omit_ != 0) return;
   if (rows_ != 0 &&
       (new_collection_ || rows_ == most_rows_ || key_bytes_ > kMaxKeyBytes || tree_->full())) {
     EndGroup(table_bytes);

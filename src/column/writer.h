@@ -29,6 +29,8 @@ class Writer {
   // Keys strictly ascend. A row without a document is a tombstone. `table_bytes` is about where
   // the row lies in the table.
   void Add(std::string_view key, std::optional<bson::View> document, uint64_t table_bytes);
+  // In place of Add. This row, and those that follow it closely, get no columns.
+  void Omit(std::string_view key, uint64_t table_bytes);
   // The rows that follow have other shapes.
   void StartCollection() { new_collection_ = true; }
   // A reader must present the same `identity`.
@@ -48,6 +50,7 @@ class Writer {
   bool new_collection_ = true;
   uint32_t groups_of_tree_ = 0;
 
+  uint32_t rows_to_omit_ = 0;
   KeysWriter keys_;
   uint32_t rows_ = 0;
   uint32_t most_rows_ = 0;

@@ -14,6 +14,7 @@
 #include "engine/bloom_filter.h"
 #include "engine/filter_choice.h"
 #include "engine/memtable.h"
+#include "engine/overlay_operator.h"
 #include "engine/pin_choice.h"
 #include "engine/stalls.h"
 #include "engine/upkeep_collector.h"
@@ -158,6 +159,7 @@ rocksdb::ColumnFamilyOptions FamilyOptions(const FamilyTraits& traits,
   options.target_file_size_multiplier = 2;
   options.level0_file_num_compaction_trigger = 6;  // Room for SmallTables to work.
   if (traits.scattered_updates) {
+    options.merge_operator = std::make_shared<OverlayOperator>();
     // A Compactor goes first. RocksDB finds no level too large, and level 0 only near a stall.
     options.level0_file_num_compaction_trigger = kSlowedAtTables - 4;
     options.max_bytes_for_level_base = uint64_t{1} << 50;

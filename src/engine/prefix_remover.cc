@@ -61,8 +61,10 @@ void PrefixRemover::Unlink(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
           "free dropped data");
 }
 
-void PrefixRemover::Remove(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
-                           const std::set<uint32_t>& prefixes) {
+std::set<uint32_t> PrefixRemover::Remove(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
+                                         const std::set<uint32_t>& prefixes) {
+  constexpr int kMostPasses = 4;
+  std::set<uint32_t> left;
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.allow_write_stall = true;
@@ -70,12 +72,18 @@ void PrefixRemover::Remove(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
   for (const uint32_t prefix : prefixes) {
     const KeysOfPrefix each(prefix);
     // A compaction that was already running can carry keys past both steps, so look again.
+    int passes = 0;
     for (bool large = TakesSpace(db, family, each);
          large || HoldsAny(db, family, each.begin, each.end); large = false) {
+      if (++passes > kMostPasses) {
+        left.insert(prefix);
+        break;
+      }
       Require(db.CompactRange(options, family, &each.begin, &each.end), "free dropped data");
       Unlink(db, family, prefixes);
     }
   }
+  return left;
 }
 
 PrefixRemover::Decision PrefixRemover::FilterV2(int /*level*/, const rocksdb::Slice& key,
@@ -94,6 +102,24 @@ void PrefixRemover::SetGarbage(std::set<uint32_t> prefixes) {
   const std::lock_guard lock(mutex_);
   garbage_ = std::move(prefixes);
   any_ = !garbage_.empty();
+}
+
+void PrefixRemover::SetTorn(std::function<bool(uint32_t)> torn) {
+  const std::lock_guard lock(mutex_);
+  torn_ = std::move(torn);
+  told_.notify_all();
+}
+
+bool PrefixRemover::MayBeTorn(uint32_t prefix) const {
+  std::unique_lock lock(mutex_);
+  told_.wait(lock, [this] { return torn_ != nullptr; });
+  return torn_(prefix);
+}
+
+void PrefixRemover::EndWaits() {
+  const std::lock_guard lock(mutex_);
+  if (!torn_) torn_ = [](uint32_t /*prefix*/) { return false; };
+  told_.notify_all();
 }
 
 }  // namespace underway::engine

@@ -85,8 +85,9 @@ class Block {
 inline bool IsTombstone(std::string_view tagged) {
   if (tagged.size() < kTagBytes) Damaged();
   const char kind = tagged[tagged.size() - kTagBytes];
-  if (kind != kValue) RequireKnown(kind == kDeletion || kind == kSingleDeletion, "kind of record");
-  return kind != kValue;
+  if (kind == kValue || kind == kOverlay) return false;
+  RequireKnown(kind == kDeletion || kind == kSingleDeletion, "kind of record");
+  return true;
 }
 
 // A block as the file holds it, with its checksum checked.

@@ -33,6 +33,7 @@ class TableFile {
   }
   std::string_view value() const { return value_; }
   bool deleted() const { return deleted_; }
+  bool is_overlay() const { return *key().end() == sst::kOverlay; }
   // 0 in a table that was ingested.
   uint64_t sequence() const { return sst::SequenceOf(Load<uint64_t>(key().end())); }
   // Of the block that holds the key.

@@ -30,6 +30,7 @@ inline constexpr uint8_t kLz4 = 4;
 inline constexpr size_t kTagBytes = 8;
 inline constexpr char kDeletion = 0;
 inline constexpr char kValue = 1;
+inline constexpr char kOverlay = 2;  // A merge operand. See overlay_operator.h.
 inline constexpr char kSingleDeletion = 7;
 inline char KindOf(uint64_t tag) { return static_cast<char>(tag); }
 inline uint64_t SequenceOf(uint64_t tag) { return tag >> 8; }

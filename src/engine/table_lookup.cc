@@ -87,7 +87,7 @@ class TableLookup::Opened {
     return stays_ = table_.memory_.Reserve(table_.age_, reserved_bytes_, 1);
   }
 
-  Outcome Find(const Sought& sought, rocksdb::PinnableSlice& value) {
+  Outcome Find(Sought& sought, rocksdb::PinnableSlice& value) {
     HeldBlock held;
     if (filter_) {
       const auto filter = Contents((*filter_)[filter_->Find(sought.key)], sought, held);
@@ -153,7 +153,7 @@ class TableLookup::Opened {
     return contents;
   }
 
-  Outcome FindInBlock(Handle handle, const Sought& sought, rocksdb::PinnableSlice& value) const {
+  Outcome FindInBlock(Handle handle, Sought& sought, rocksdb::PinnableSlice& value) const {
     const TableMemory::Key key{table_.id_, handle.offset};
     HeldBlock held = table_.memory_.Find(key);
     if (!held) {
@@ -168,7 +168,12 @@ class TableLookup::Opened {
       const std::string_view found = data.key(sst::kTagBytes);
       if (Less(found, sought.key)) continue;
       if (found != sought.key) break;
-      if (sst::SequenceOf(Load<uint64_t>(found.end())) > sought.sequence) continue;
+      const auto tag = Load<uint64_t>(found.end());
+      if (sst::SequenceOf(tag) > sought.sequence) continue;
+      if (sst::KindOf(tag) == sst::kOverlay) {
+        sought.AddOverlay(stored, sst::SequenceOf(tag));
+        continue;
+      }
       if (sst::IsTombstone(data.key())) return Outcome::kDeleted;
       std::move(held).Pin(stored, value);
       return Outcome::kFound;
@@ -209,7 +214,7 @@ void TableLookup::Prepare() {
   Open(own);
 }
 
-Outcome TableLookup::Find(const Sought& sought, rocksdb::PinnableSlice& value) {
+Outcome TableLookup::Find(Sought& sought, rocksdb::PinnableSlice& value) {
   std::unique_ptr<Opened> own;
   Opened* opened = Open(own);
   return opened != nullptr ? opened->Find(sought, value) : Outcome::kRefused;

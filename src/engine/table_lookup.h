@@ -9,17 +9,25 @@
 #include <memory>
 #include <string>
 
+#include "bson/overlay.h"
 #include "engine/table_memory.h"
 
 namespace underway::engine {
 
 struct Sought {
+  // The search then goes on beneath it, so a table that is searched again does not add it twice.
+  void AddOverlay(std::string_view overlay, uint64_t its_sequence) {
+    overlays.AddOlder(overlay);
+    sequence = its_sequence - 1;
+  }
+
   std::string_view key;
   uint64_t sequence = 0;  // Later versions are not seen.
   bool fills_cache = true;
   // After its next read, the thread's Operation is to avoid the disk.
   bool waits_once = false;
-  uint64_t hash = 0;  // BloomFilter::Hash of the key.
+  uint64_t hash = 0;            // BloomFilter::Hash of the key.
+  bson::OverlayChain overlays;  // Met so far.
 };
 
 enum class Outcome : uint8_t { kAbsent, kDeleted, kFound, kRefused };
@@ -33,7 +41,7 @@ class TableLookup {
 
   // Spares the first lookup the opening of the file, which a network thread may not do.
   void Prepare();
-  Outcome Find(const Sought& sought, rocksdb::PinnableSlice& value);
+  Outcome Find(Sought& sought, rocksdb::PinnableSlice& value);
 
  private:
   class Opened;

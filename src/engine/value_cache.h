@@ -41,10 +41,10 @@ class ValueCache {
   void Offer(std::string_view key, Epoch snapshot, std::string_view value, bool read = false);
   // Like Offer, but also in place of an item.
   void Replace(std::string_view key, Epoch snapshot, std::string_view value);
-  // A write that changes the key's item, if there is one. `edit` returns the new value, or the
-  // view that it was given.
-  void Edit(std::string_view key, Epoch step,
-            absl::FunctionRef<std::string_view(std::string_view)> edit);
+  // A write that changes the key's item, if there is one. `edit` returns the new value, the view
+  // that it was given, or none to drop the item.
+  using Editor = absl::FunctionRef<std::optional<std::string_view>(std::string_view)>;
+  void Edit(std::string_view key, Epoch step, Editor edit);
   // Makes any call for that key, some time later, quicker.
   void Prefetch(std::string_view key);
   // Likewise a Peek.

@@ -193,6 +193,12 @@ const CollectionSchema* Schema::Find(catalog::CollectionId id) const {
   return found == nullptr ? nullptr : found->get();
 }
 
+std::function<bool(uint32_t)> Schema::UnusedPrefixes(std::set<uint32_t> still_read) const {
+  return [next = prefixes.next, owners = owners, still_read = std::move(still_read)](uint32_t id) {
+    return id < next && !owners.contains(id) && !still_read.contains(id);
+  };
+}
+
 std::shared_ptr<const Snapshot> LoadSnapshot(const std::shared_ptr<Database>& database) {
   const auto read = [&](std::string_view key) { return ReadRecord(*database, key); };
   const auto schema = std::make_shared<Schema>();
@@ -224,6 +230,8 @@ std::shared_ptr<const Snapshot> LoadSnapshot(const std::shared_ptr<Database>& da
     const std::optional<std::string> stored = read(records::TotalsKey(definition->id));
     if (stored) totals.Put(definition->id, records::DecodeTotals(*stored));
   }
+
+  database->remover().SetTorn(schema->UnusedPrefixes({}));
 
   const std::optional<std::string> stored = read(records::kPositionKey);
   const Position position = stored ? records::DecodePosition(*stored) : 0;

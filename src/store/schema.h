@@ -63,6 +63,8 @@ struct Schema {
   void Put(const std::shared_ptr<const CollectionSchema>& collection);
   void Erase(catalog::CollectionId id);
   const CollectionSchema* Find(catalog::CollectionId id) const;
+  // Tells whether a prefix has been handed out, and is now neither a target's nor one of these.
+  std::function<bool(uint32_t)> UnusedPrefixes(std::set<uint32_t> still_read) const;
 
   std::shared_ptr<const catalog::Catalog> catalog;
   CatalogForm catalog_form = CatalogForm::kWhole;

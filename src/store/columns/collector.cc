@@ -67,9 +67,13 @@ class Collector : public rocksdb::TablePropertiesCollector {
                              rocksdb::EntryType type, rocksdb::SequenceNumber /*sequence*/,
                              uint64_t file_size) override {
     if (!output_) return {};
-    output_->Add(key.ToStringView(),
-                 type == rocksdb::kEntryPut ? std::optional(value.ToStringView()) : std::nullopt,
-                 file_size);
+    if (type == rocksdb::kEntryMerge) {
+      output_->AddOverlay(key.ToStringView(), value.ToStringView(), file_size);
+    } else {
+      output_->Add(key.ToStringView(),
+                   type == rocksdb::kEntryPut ? std::optional(value.ToStringView()) : std::nullopt,
+                   file_size);
+    }
     return {};
   }
   rocksdb::Status Finish(rocksdb::UserCollectedProperties* /*properties*/) override { return {}; }

@@ -29,18 +29,34 @@ ColumnOutput::~ColumnOutput() {
   if (file_) files_.RemoveFile(name_);
 }
 
-void ColumnOutput::Add(std::string_view key, std::optional<std::string_view> value,
-                       uint64_t table_bytes) {
+bool ColumnOutput::IsNewRow(std::string_view key) {
   ++records_;
   const bool is_document =
       key.size() > kPrefixBytes && key[kPrefixBytes] == static_cast<char>(Section::kData);
-  if (!writer_ || !is_document) return;
+  if (!writer_ || !is_document) return false;
   // Only the newest version of a key is kept. A scan that must not see it reads the table.
   const size_t shared = SharedPrefix(key, last_key_.view());
-  if (shared == key.size()) return;
+  if (shared == key.size()) return false;
   if (shared < kPrefixBytes) writer_->StartCollection();
   last_key_.assign(key);
+  return true;
+}
+
+void ColumnOutput::Add(std::string_view key, std::optional<std::string_view> value,
+                       uint64_t table_bytes) {
+  if (!IsNewRow(key)) return;
   writer_->Add(key, value ? std::optional(bson::View(*value)) : std::nullopt, table_bytes);
+  FlushIfFull();
+}
+
+void ColumnOutput::AddOverlay(std::string_view key, std::string_view /*overlay*/,
+                              uint64_t table_bytes) {
+  if (!IsNewRow(key)) return;
+  writer_->Omit(key, table_bytes);
+  FlushIfFull();
+}
+
+void ColumnOutput::FlushIfFull() {
   if (unwritten_.size() < kWriteBytes) return;
   try {
     Flush();

@@ -25,6 +25,8 @@ class ColumnOutput {
   // Every record in the table's order, with its whole key. No value is a tombstone. `table_bytes`
   // is about where the record lies.
   void Add(std::string_view key, std::optional<std::string_view> value, uint64_t table_bytes);
+  // In its place, for a record that is an overlay.
+  void AddOverlay(std::string_view key, std::string_view overlay, uint64_t table_bytes);
   // Once the table is complete. Syncs the file, and sets written() unless the table needs none.
   void Finish(const std::filesystem::path& table, uint64_t table_bytes);
 
@@ -33,6 +35,8 @@ class ColumnOutput {
 
  private:
   static std::string NewName();
+  bool IsNewRow(std::string_view key);
+  void FlushIfFull();
   void Flush();
   void Abandon(const Error& cause);
 

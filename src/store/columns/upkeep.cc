@@ -56,8 +56,12 @@ class Upkeep {
     const std::string path = columns.TablePath(table);
     for (engine::TableFile rows(*database.db().GetFileSystem(), path, table.bytes, {});
          rows.valid(); rows.Next()) {
-      output.Add(rows.key(), rows.deleted() ? std::nullopt : std::optional(rows.value()),
-                 rows.offset());
+      if (rows.is_overlay()) {
+        output.AddOverlay(rows.key(), rows.value(), rows.offset());
+      } else {
+        output.Add(rows.key(), rows.deleted() ? std::nullopt : std::optional(rows.value()),
+                   rows.offset());
+      }
       runtime::Yield();
       // A job is finished sooner if it has the disk to itself.
       while (database.postponer().has_jobs() && !Interrupted(database)) {

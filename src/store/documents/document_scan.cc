@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "bson/overlay.h"
 #include "store/database.h"
 #include "store/documents/level.h"
 #include "store/files/durable_snapshot.h"
@@ -97,7 +98,8 @@ struct DocumentScan::State {
   };
 
   State(DocumentSource::State& source, const KeyRange& range)
-      : paths(source.paths),
+      : source(source),
+        paths(source.paths),
         bounds{source.base + range.begin,
                range.end.empty() ? PrefixEnd(source.base) : source.base + range.end,
                source.sequence} {
@@ -135,6 +137,37 @@ struct DocumentScan::State {
     alone = Move(0);
   }
 
+  // Goes on from the overlays of the first key to its document.
+  void PassOverlays() {
+    key.assign(first().key());
+    while (!first().overlay().empty()) {
+      ReportingDamage([&] { overlays.AddOlder(first().overlay()); });
+      Move(0);
+      if (heads.empty() || first().key() != key.view() || first().deleted()) {
+        ReportingDamage(bson::FailWithoutDocument);
+      }
+    }
+    alone = false;
+  }
+
+  // A document from columns lacks what a fold would check, and most overlays miss its paths.
+  bool MustFold() const {
+    if (first().group() == nullptr) return true;
+    const bson::Overlay overlay = overlays.joined();
+    for (size_t i = 0; i < paths.size(); ++i) {
+      if (overlay.Touches(paths[i])) return true;
+    }
+    return false;
+  }
+
+  void ReportingDamage(const auto& read) const {
+    try {
+      read();
+    } catch (const Error& error) {
+      source.database->RequireRead(rocksdb::Status::Corruption(error.what()), source.family);
+    }
+  }
+
   uint32_t ClearEnd() const {
     if (!alone || first().group() == nullptr) return 0;
     const uint32_t end = first().end_row();
@@ -150,12 +183,16 @@ struct DocumentScan::State {
     return row;
   }
 
+  const DocumentSource::State& source;
   const column::Paths& paths;
   const ScanBounds bounds;
   std::vector<std::unique_ptr<ScanInput>> inputs;
   std::vector<Head> heads;  // The inputs that have a key, by key and then newest first.
   bool alone = false;       // No other input is at the first one's key.
   ByteBuffer assembled;
+  bson::OverlayChain overlays;  // Above the first input's document.
+  ByteBuffer key;
+  std::string folded;
 };
 
 DocumentScan::DocumentScan(const DocumentSource& source, const KeyRange& range)
@@ -174,8 +211,12 @@ DocumentScan::~DocumentScan() = default;
 void DocumentScan::Show() {
   State& s = *state_;
   while (!s.heads.empty() && s.first().deleted()) s.Advance();
-  input_ = s.heads.empty() ? nullptr : &s.first();
-  if (!Valid()) return;
+  input_ = nullptr;
+  if (s.heads.empty()) return;
+  s.overlays.clear();
+  if (!s.first().overlay().empty()) s.PassOverlays();
+  folds_ = !s.overlays.empty() && s.MustFold();
+  input_ = &s.first();
   clear_end_ = s.ClearEnd();
   ShowKey();
 }
@@ -183,10 +224,22 @@ void DocumentScan::Show() {
 bson::View DocumentScan::document() {
   if (!document_) {
     ByteBuffer& room = state_->assembled;
-    const bool assembled = group() != nullptr && group()->Assemble(row(), room);
-    document_ = assembled ? bson::View(room.view()) : input_->StoredDocument();
+    const column::Group* const group = input_->group();
+    const bool assembled = group != nullptr && group->Assemble(row(), room);
+    const bson::View stored = assembled ? bson::View(room.view()) : input_->StoredDocument();
+    const bool stands = state_->overlays.empty() || (assembled && !folds_);
+    document_ = stands ? stored : Fold(stored, /*whole=*/!assembled);
   }
   return *document_;
+}
+
+bson::View DocumentScan::Fold(bson::View stored, bool whole) {
+  State& s = *state_;
+  s.ReportingDamage([&] {
+    const bson::Overlay overlay = s.overlays.joined();
+    whole ? overlay.Apply(stored, s.folded) : overlay.ApplyToPart(stored, s.folded);
+  });
+  return bson::View(s.folded);
 }
 
 bool DocumentScan::PlainOfDocument(std::span<column::PlainValue> out) {
@@ -194,6 +247,7 @@ bool DocumentScan::PlainOfDocument(std::span<column::PlainValue> out) {
 }
 
 uint32_t DocumentScan::checksum() {
+  if (!state_->overlays.empty()) return state_->overlays.joined().checksum();
   ScanInput& input = state_->first();
   if (input.group() != nullptr) {
     if (const std::optional<uint32_t> stored = input.group()->checksum(input.row())) return *stored;

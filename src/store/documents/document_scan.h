@@ -70,8 +70,8 @@ class DocumentScan {
     const std::optional<bool> plain = group() ? group()->Plain(row(), out) : std::nullopt;
     return plain ? *plain : PlainOfDocument(out);
   }
-  // Where columns hold the document. Null if it is read whole.
-  const column::Group* group() const { return input_->group(); }
+  // Where columns hold the document. Null if it is read whole, or an overlay changes the paths.
+  const column::Group* group() const { return folds_ ? nullptr : input_->group(); }
   uint32_t row() const { return input_->row(); }
   // From row() on, this many of the group's rows come next, but for those that are deleted.
   uint32_t rows_in_turn() const { return std::max(clear_end_, row() + 1) - row(); }
@@ -90,12 +90,14 @@ class DocumentScan {
   void Merge();
   void Show();
   void ShowKey() { key_ = {input_->key().data() + base_size_, input_->key().size() - base_size_}; }
+  bson::View Fold(bson::View stored, bool whole);
   bool PlainOfDocument(std::span<column::PlainValue> out);
 
   std::unique_ptr<State> state_;
   const size_t base_size_;
   ScanInput* input_ = nullptr;
   uint32_t clear_end_ = 0;  // No other input has a key before this row of the group.
+  bool folds_ = false;      // The input's document is not yet the scan's.
   std::string_view key_;
   std::optional<bson::View> document_;
 };

@@ -64,6 +64,7 @@ class Level::Input : public ScanInput {
     end_row_ = 0;
     bool found = false;
     ReportingDamage([&] {
+      if (!std::exchange(overlay_, {}).empty()) rows_->Next();
       do {
         found = group_ != nullptr || (reads_rows_ && ShowStoredRow());
       } while (!found && StartStretch());
@@ -89,7 +90,12 @@ class Level::Input : public ScanInput {
       if (CompareBytes(rows.key(), limit_) >= 0) break;
       key_ = rows.key();
       deleted_ = rows.deleted();
-      Pass(key_);
+      if (rows.is_overlay()) {
+        overlay_ = rows.value();
+        from_.assign(key_);
+      } else {
+        Pass(key_);
+      }
       return true;
     }
     return false;

@@ -1,6 +1,7 @@
 #include "store/documents/scan_input.h"
 
 #include "engine/entry_tree.h"
+#include "engine/memtable.h"
 #include "engine/table_format.h"
 
 namespace underway::store {
@@ -13,22 +14,19 @@ class MemtableInput : public ScanInput {
     entries_.SeekAtOrAfter({bounds.begin, UINT64_MAX});
   }
 
-  // The value's size follows the key and its version.
-  bson::View StoredDocument() override {
-    const char* size = key_.end() + engine::sst::kTagBytes;
-    Reader reader({size, kMaxVarintBytes});
-    const uint64_t bytes = reader.Varint();
-    return bson::View({reader.rest().data(), bytes});
-  }
+  bson::View StoredDocument() override { return bson::View(engine::ValueOfEntry({key_})); }
 
  private:
   bool Advance() override {
     for (; entries_.Valid(); entries_.Next()) {
       const engine::VersionedKey entry = engine::VersionedKey::FromEntry(entries_.entry());
       if (entry.key >= bounds_.end) break;
-      if (engine::sst::SequenceOf(entry.version) > bounds_.sequence || entry.key == key_) continue;
+      if (engine::sst::SequenceOf(entry.version) > bounds_.sequence) continue;
+      if (entry.key == key_ && overlay_.empty()) continue;
+      const char kind = engine::sst::KindOf(entry.version);
       key_ = entry.key;
-      deleted_ = engine::sst::KindOf(entry.version) != engine::sst::kValue;
+      overlay_ = kind == engine::sst::kOverlay ? engine::ValueOfEntry(entry) : std::string_view();
+      deleted_ = kind != engine::sst::kValue && kind != engine::sst::kOverlay;
       // Entries lie in the order written, so each is a miss in the processor's cache.
       entries_.Next();
       if (entries_.Valid()) PrefetchEntry(entries_.entry());

@@ -1,5 +1,6 @@
 // Private to the store: one of the sorted inputs that a DocumentScan merges. It shows each of its
-// keys once, in the newest version that the scan may see. One thread.
+// keys in the newest version that the scan may see. After an overlay it shows the key again, if it
+// has an older version. One thread.
 #pragma once
 
 #include <cstdint>
@@ -37,6 +38,8 @@ class ScanInput {
   }
   std::string_view key() const { return key_; }
   bool deleted() const { return deleted_; }
+  // Empty unless this version is one.
+  std::string_view overlay() const { return overlay_; }
   // Null unless the key was read from columns.
   const column::Group* group() const { return group_; }
   uint32_t row() const { return row_; }
@@ -50,6 +53,7 @@ class ScanInput {
 
   std::string_view key_;
   bool deleted_ = false;
+  std::string_view overlay_;
   const column::Group* group_ = nullptr;
   uint32_t row_ = 0;
   uint32_t end_row_ = 0;

@@ -10,6 +10,7 @@
 #include "engine/bloom_filter.h"
 #include "engine/files.h"
 #include "engine/options.h"
+#include "engine/overlay_operator.h"
 #include "engine/table_reads.h"
 #include "store/files/directory.h"
 #include "store/rocks.h"
@@ -30,6 +31,7 @@ bool IsTable(const fs::path& file) { return file.extension() == ".sst"; }
 rocksdb::Options ReadingOptions(size_t cache_bytes) {
   rocksdb::Options options(engine::DatabaseOptions(engine::LocalEnv(), 1, 1), {});
   options.max_open_files = kOpenFiles;
+  options.merge_operator = std::make_shared<engine::OverlayOperator>();
   // RocksDB reads the parts of a filter only to cache them, and only if it knows the policy.
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = rocksdb::NewLRUCache(cache_bytes);

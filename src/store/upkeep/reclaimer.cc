@@ -116,16 +116,30 @@ std::vector<Prefix> Reclaimer::Unseen(const Database& database) {
   return unseen;
 }
 
+void Reclaimer::MarkTorn(Database& database, std::span<const Prefix> unseen) const {
+  const std::shared_ptr<const Snapshot> now = store_.Current();
+  if (now->database_.get() != &database) return;  // It has stopped, and frees nothing.
+  std::set<uint32_t> still_read;
+  for (const auto& [id, family] : now->garbage()) still_read.insert(id);
+  for (const Prefix prefix : unseen) still_read.erase(prefix.id);
+  database.remover().SetTorn(now->schema_->UnusedPrefixes(std::move(still_read)));
+}
+
 bool Reclaimer::FreeGarbage() {
   const std::lock_guard freeing(freeing_);
   const std::shared_ptr<Database> database = store_.Current()->database_;
   const std::vector<Prefix> unseen = Unseen(*database);
+  put_off_ = false;
   if (!unseen.empty()) {
     if (!database->IsDurable(NewestGarbage())) store_.Barrier();
-    database->Free(unseen);
+    MarkTorn(*database, unseen);
+    const std::set<uint32_t> left = database->Free(unseen);
+    put_off_ = !left.empty();
     store_.Run([&](Step& step) {
       if (step.before().database_ != database) return;
-      for (const Prefix prefix : unseen) step.Forget(prefix);
+      for (const Prefix prefix : unseen) {
+        if (!left.contains(prefix.id)) step.Forget(prefix);
+      }
     });
   }
   return store_.Current()->garbage().empty();
@@ -155,7 +169,7 @@ void Reclaimer::Work() {
     lock.unlock();
     try {
       FreeGarbage();
-      pause = kRoundInterval;
+      pause = put_off_ ? kRetryInterval : kRoundInterval;
       lock.lock();
     } catch (const Error& error) {
       pause = kRetryInterval;

@@ -4,6 +4,7 @@
 // its lifetime is open. It is forgotten only after that, so a crash just repeats the freeing.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <cstdint>
 #include <map>
@@ -48,12 +49,14 @@ class Reclaimer {
   uint64_t OldestSnapshot(const Database& database);
   void ForgetEras();
   void Work();
+  void MarkTorn(Database& database, std::span<const Prefix> unseen) const;
   uint64_t NewestGarbage() const;
   bool OnlySideBuffersAwaitFlush() const;
   std::vector<Prefix> Unseen(const Database& database);
 
   Store& store_;
-  std::mutex freeing_;  // Held throughout FreeGarbage.
+  std::mutex freeing_;                 // Held throughout FreeGarbage.
+  std::atomic<bool> put_off_ = false;  // Its last call could not finish some prefix.
   mutable std::mutex mutex_;
   std::condition_variable wake_;
   const Database* database_ = nullptr;
