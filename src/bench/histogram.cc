@@ -46,4 +46,12 @@ uint64_t Histogram::Percentile(double fraction) const {
   return 0;
 }
 
+std::vector<std::pair<uint64_t, uint32_t>> Histogram::Buckets() const {
+  std::vector<std::pair<uint64_t, uint32_t>> used;
+  for (size_t i = 0; i < buckets_.size(); ++i) {
+    if (buckets_[i] > 0) used.emplace_back(std::min(GreatestIn(i), max_), buckets_[i]);
+  }
+  return used;
+}
+
 }  // namespace underway::bench

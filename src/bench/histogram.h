@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 #include <vector>
 
 namespace underway::bench {
@@ -15,6 +16,8 @@ class Histogram {
   uint64_t max() const { return max_; }
   // `fraction` is such as 0.99. An empty histogram gives 0.
   uint64_t Percentile(double fraction) const;
+  // The greatest latency and the count of each bucket that is in use, in rising order.
+  std::vector<std::pair<uint64_t, uint32_t>> Buckets() const;
 
  private:
   std::vector<uint32_t> buckets_;

@@ -28,6 +28,19 @@ void AddPeriod(bson::Builder& out, std::string_view name, const Timeline& timeli
   out.Close().Close();
 }
 
+// Percentiles of several seconds, or of several generators, can be made only from these.
+void AddHistograms(bson::Builder& out, const Window& window) {
+  out.Open("histograms");
+  for (const Direction direction : kDirections) {
+    out.Open(kDirectionNames[direction]);
+    for (const auto& [micros, count] : window.latency[direction].Buckets()) {
+      out.Add(std::to_string(micros), int64_t{count});
+    }
+    out.Close();
+  }
+  out.Close();
+}
+
 void AddJob(bson::Builder& out, const Timeline& timeline, const Results& results,
             const JobTimes& job) {
   out.PushOpen().Add("name", job.name);
@@ -169,7 +182,9 @@ bson::Document Report(const Options& options, const SharedState& shared, const T
   for (const MemberAudit& audit : results.audits) AddAudit(out, audit);
   out.Close().OpenArray("series");
   for (Deadline second = timeline.start(); second < results.ended; second += 1s) {
-    AddWindow(out.PushOpen(), timeline.Between(second, std::min(second + 1s, results.ended)));
+    const Window window = timeline.Between(second, std::min(second + 1s, results.ended));
+    AddWindow(out.PushOpen(), window);
+    if (options.histograms) AddHistograms(out, window);
     out.Close();
   }
   return out.Close().Finish();

@@ -32,6 +32,7 @@ struct Options {
   std::string index_key = R"({"firm": 1, "status": 1, "due": 1})";  // Of JobKind::kIndex.
   int64_t docs_per_second = 0;
   bool audit = true;
+  bool histograms = false;  // In the report, for each second.
 };
 
 // `say` and `job` are called on the thread that calls Run.

@@ -102,6 +102,8 @@ class Bench : public SetOptions {
         .add_option("--progress-file", options_.files.progress,
                     "Gets a line of JSON about the traffic every ten seconds")
         ->check(LocalPath);
+    command.add_flag("--histograms", options_.histograms,
+                     "Add each second's histograms of latency to the JSON");
     command.add_option("--sessions", traffic.sessions, "Operations in flight, at most")
         ->check(CLI::Range(2, 100'000));
     command.add_option("--threads", traffic.threads, "Threads that drive them")

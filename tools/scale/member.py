@@ -62,11 +62,13 @@ class Member:
             time.sleep(0.05)
 
     def kill(self) -> None:
-        if pid := self._pid():
+        if pid := self.pid():
             self.record("kill", role=self.role(), job=self.job())
-            os.kill(pid, signal.SIGKILL)
-            while not _has_exited(pid):  # It can hold its port for longer than its directory.
-                time.sleep(0.01)
+            _end(pid, signal.SIGKILL)
+
+    def stop(self) -> None:
+        if pid := self.pid():
+            _end(pid, signal.SIGTERM)
 
     def wipe(self) -> None:
         """Of a member that is not running."""
@@ -74,29 +76,29 @@ class Member:
         shutil.rmtree(self._directory)
 
     def pause(self, seconds: float) -> None:
-        if pid := self._pid():
+        if pid := self.pid():
             self.record("pause", role=self.role(), seconds=seconds)
             os.kill(pid, signal.SIGSTOP)
             time.sleep(seconds)
             os.kill(pid, signal.SIGCONT)
 
     def role(self) -> str:
-        hello = self._ask("hello")
+        hello = self.ask("hello")
         if hello.get("isWritablePrimary"):
             return "leader"
         return "follower" if hello.get("secondary") else "recovering" if hello else "silent"
 
     def job(self) -> Record | None:
         """The oldest job that this member has not finished."""
-        return next(iter(self._ask("listJobs").get("jobs", [])), None)
+        return next(iter(self.ask("listJobs").get("jobs", [])), None)
 
     def sample(self) -> None:
         with contextlib.suppress(OSError, KeyError):  # The process may end at any point.
-            if pid := self._pid():
+            if pid := self.pid():
                 usage = _usage(Path(f"/proc/{pid}")) | _disk_usage(self._directory)
                 self.record("sample", role=self.role(), job=self.job(), pid=pid, **usage)
 
-    def _pid(self) -> int | None:
+    def pid(self) -> int | None:
         with contextlib.suppress(OSError, ValueError):
             pid = int(self._files.with_suffix(".pid").read_text())
             if bytes(self._directory) in Path(f"/proc/{pid}/cmdline").read_bytes():
@@ -107,11 +109,17 @@ class Member:
     def _client(self) -> pymongo.MongoClient[Record]:
         return pymongo.MongoClient(self.address, directConnection=True, timeoutMS=2000)
 
-    def _ask(self, command: str) -> Record:
+    def ask(self, command: str) -> Record:
         try:
             return self._client.admin.command(command)
         except pymongo.errors.PyMongoError:
             return {}
+
+
+def _end(pid: int, number: signal.Signals) -> None:
+    os.kill(pid, number)
+    while not _has_exited(pid):  # It can hold its port for longer than its directory.
+        time.sleep(0.01)
 
 
 def _has_exited(pid: int) -> bool:

@@ -1,0 +1,98 @@
+"""Samples where one member's time goes: its threads, its cores, its metrics and its jobs."""
+
+import contextlib
+import os
+import threading
+import time
+import urllib.request
+from collections import defaultdict
+from pathlib import Path
+
+from member import Member, Record
+
+INTERVAL_SECONDS = 0.25
+METRICS = (
+    "member_state",
+    "table_bytes",
+    "pending_compaction_bytes",
+    "column_uncovered_bytes",
+    "scan_column_rows_total",
+    "scan_table_rows_total",
+    "background_read_limit_bytes",
+    "background_write_limit_bytes",
+)
+JOB_FIELDS = ("id", "phase", "backlog", "note")
+
+
+def read_metrics(url: str) -> dict[str, float]:
+    with urllib.request.urlopen(url, timeout=2) as reply:
+        lines = reply.read().decode().splitlines()
+    values = dict(line.removeprefix("underway_").rsplit(" ", 1) for line in lines if line)
+    return {name: float(values[name]) for name in METRICS if name in values}
+
+
+def core_seconds(cores: set[int]) -> Record:
+    """Summed over these cores. A core that waits for the disk is idle."""
+    names = {f"cpu{core}" for core in cores}
+    rows = map(str.split, Path("/proc/stat").read_text().splitlines())
+    ticks = [list(map(int, row[1:9])) for row in rows if row[0] in names]
+    user, nice, system, idle, iowait, hard, soft, steal = (
+        sum(column) / os.sysconf("SC_CLK_TCK") for column in zip(*ticks, strict=True)
+    )
+    return {"busy": user + nice + system + hard + soft, "idle": idle + iowait, "withheld": steal}
+
+
+def sent_bytes() -> int:
+    """By the busiest interface but loopback. A tunnel's packets pass two."""
+    rows = map(str.split, Path("/proc/net/dev").read_text().replace(":", " ").splitlines()[2:])
+    return max((int(row[9]) for row in rows if row[0] != "lo"), default=0)
+
+
+class Sampler:
+    """Every figure is a running total, which outlasts threads and restarts of the member."""
+
+    def __init__(self, member: Member, cores: set[int], metrics_url: str) -> None:
+        self.samples: list[Record] = []
+        self._member, self._cores, self._metrics_url = member, cores, metrics_url
+        self._threads: dict[str, tuple[str, list[float]]] = {}
+        self._ended: dict[str, list[float]] = {}
+        self._stopping = threading.Event()
+        self._runner = threading.Thread(target=self._run, daemon=True)
+        self._runner.start()
+
+    def stop(self) -> None:
+        self._stopping.set()
+        self._runner.join()
+
+    def _run(self) -> None:
+        while not self._stopping.wait(INTERVAL_SECONDS):
+            sample = {"time": time.time(), "sent": sent_bytes(), **core_seconds(self._cores)}
+            sample["threads"] = self._thread_totals()
+            with contextlib.suppress(OSError):
+                sample["metrics"] = read_metrics(self._metrics_url)
+            if (jobs := self._member.ask("listJobs").get("jobs")) is not None:
+                sample["jobs"] = [{key: job.get(key) for key in JOB_FIELDS} for job in jobs]
+            self.samples.append(sample)
+
+    def _thread_totals(self) -> dict[str, list[float]]:
+        """For each name: seconds run and waited for a core, and bytes read and written."""
+        running = {}
+        for thread in Path(f"/proc/{self._member.pid()}/task").glob("*"):
+            with contextlib.suppress(OSError):
+                name = (thread / "comm").read_text().strip().rstrip("0123456789-")
+                ran, waited, _ = map(int, (thread / "schedstat").read_text().split())
+                io = dict(line.split(": ") for line in (thread / "io").read_text().splitlines())
+                moved = float(io["read_bytes"]), float(io["write_bytes"])
+                running[thread.name] = (name, [ran / 1e9, waited / 1e9, *moved])
+        ended = [each for thread, each in self._threads.items() if thread not in running]
+        self._ended, self._threads = _add(self._ended, ended), running
+        return _add(self._ended, list(running.values()))
+
+
+def _add(
+    totals: dict[str, list[float]], threads: list[tuple[str, list[float]]]
+) -> dict[str, list[float]]:
+    sums = defaultdict(lambda: [0.0] * 4, totals)
+    for name, values in threads:
+        sums[name] = [round(a + b, 3) for a, b in zip(sums[name], values, strict=True)]
+    return dict(sums)
