@@ -1,6 +1,7 @@
 # Journal
 
 `design/` has one note for each design decision, with the options that were tried. `bugs/` has one note for each bug, and `runs/` has measurements and reviews.
+`patches/` has designs that lost or are unfinished, each with its base commit. [Where the time goes in 0.6.1](runs/where-the-time-goes-0.6.1.md) is the baseline at full size.
 The lists below say what each design note decided.
 
 ## Replication and the log
