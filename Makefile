@@ -1,6 +1,7 @@
 # Every target installs what it is missing. SANITIZE=asan or tsan builds and tests in build/asan or
 # build/tsan instead.
 SANITIZE ?=
+BASE ?= HEAD
 PREFIX ?= /usr/local
 BUILD := build$(if $(SANITIZE),/$(SANITIZE))
 PYTHON := build/python/bin/python
@@ -19,7 +20,7 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 
 .PHONY: underway configure programs python mongodb rclone older-release setup test test-unit test-e2e test-known \
-  test-clients lint lint-quick tidy demo compare install package clean
+  test-changed test-clients lint lint-quick tidy demo compare install package clean
 
 underway: configure
 	$(LOCKED) cmake --build $(BUILD) --target underway
@@ -55,19 +56,26 @@ setup: python mongodb rclone
 
 test: test-unit test-e2e
 
-test-unit: programs
-	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error --timeout 1800 -j $(UNIT_JOBS)
+# SUITES names programs, such as store_test. Without it, all of them run.
+test-unit: configure
+	$(LOCKED) cmake --build $(BUILD) $(if $(SUITES),--target $(SUITES))
+	ctest --test-dir $(BUILD) --output-on-failure --no-tests=error --timeout 1800 -j $(UNIT_JOBS) \
+	  $(if $(SUITES),-R '^($(subst $() ,|,$(SUITES:_test=)))(_[0-9])?$$')
 
 # TESTS names files or folders, and MARKS is an expression of pytest's marks. Without it, the timed
 # tests run last, by themselves. pytest exits with 5 if a pass has no test.
 test-e2e: underway python mongodb rclone older-release
 	@tools/install-packages.sh browser
 ifeq ($(MARKS),)
-	$(PYTEST) --durations=10 -m "not timed" $(TESTS) || [ $$? = 5 ]
+	$(PYTEST) --durations=10 --save-longest=$(BUILD)/longest.txt -m "not timed" $(TESTS) || [ $$? = 5 ]
 	$(PYTEST) --durations=10 -m timed $(TESTS) || [ $$? = 5 ]
 else
 	$(PYTEST) --durations=10 -m "$(MARKS)" $(TESTS)
 endif
+
+# Only what differs from the commit BASE is tested. tools/affected.py picks the tests.
+test-changed: configure python
+	$(PYTHON) tools/affected.py $(BUILD) $(BASE) | xargs -r -L1 $(MAKE) --no-print-directory
 
 # The known issues. Each test must fail.
 test-known: underway python

@@ -16,24 +16,25 @@ TSAN = "SANITIZE=tsan"
 ASAN_E2E = f"make test-e2e {ASAN}"
 TSAN_E2E = f'make test-e2e {TSAN} TESTS="$(echo {THREADED})"'
 UNTIMED = "MARKS='not timed'"
-TIMED = "MARKS=timed TEST_JOBS=$((($(nproc) + 7) / 8))"
+WIDE = "TEST_JOBS=$((($(nproc) + 1) / 2))"
+TIMED = "MARKS=timed TEST_JOBS=$((($(nproc) + 5) / 6))"
 
-# Stages start in this order. The heavy tests form two chains, which fill about 60% of the cores:
-# on a full machine a leader can miss its heartbeats, and a test then meets an unplanned election.
+# Stages start in this order. The tests form three chains of about equal length, which together
+# nearly fill the cores. More would not be faster, and a starved leader can miss its heartbeats.
 STAGES = [
     Stage("setup", "make setup", Load.COMPUTES),
     Stage("lint", "make lint-quick", Load.COMPUTES, ["setup"]),
     Stage("build", "make programs older-release", Load.COMPUTES, ["setup"]),
     Stage("tidy", "make tidy", Load.BACKGROUND, ["setup"]),
-    Stage("test", f"make test {UNTIMED}", Load.TESTS, ["build"]),
+    Stage("test", f"make -j2 --output-sync test {UNTIMED} {WIDE}", Load.TESTS, ["build"]),
     Stage("asan-build", f"make programs {ASAN}", Load.BACKGROUND, ["setup"], after=["build"]),
     Stage("tsan-build", f"make programs {TSAN}", Load.BACKGROUND, ["setup"], after=["asan-build"]),
-    Stage("asan-e2e", f"{ASAN_E2E} {UNTIMED}", Load.TESTS, ["asan-build"], after=["test"]),
-    Stage("tsan-e2e", f"{TSAN_E2E} {UNTIMED}", Load.TESTS, ["tsan-build"], after=["asan-e2e"]),
+    Stage("asan-e2e", f"{ASAN_E2E} {UNTIMED} {WIDE}", Load.TESTS, ["asan-build"]),
+    Stage("tsan-e2e", f"{TSAN_E2E} {UNTIMED}", Load.TESTS, ["tsan-build"], after=["test"]),
     Stage("asan-unit", f"make test-unit {ASAN}", Load.TESTS, ["asan-build"]),
     Stage("tsan-unit", f"make test-unit {TSAN}", Load.TESTS, ["tsan-build"], after=["asan-unit"]),
-    Stage("known", "make test-known", Load.TESTS, ["build"], after=["test"]),
-    Stage("clients", "make test-clients", Load.TESTS, ["build"], after=["known"]),
+    Stage("known", "make test-known", Load.TESTS, ["build"], after=["tsan-e2e"]),
+    Stage("clients", "make test-clients", Load.TESTS, ["build"], after=["test"]),
     Stage("install", "tests/install.sh", Load.TESTS, ["build"], after=["clients"]),
     Stage("timed", f"make test-e2e {TIMED}", Load.QUIET, ["build"]),
     Stage("asan-timed", f"{ASAN_E2E} {TIMED}", Load.QUIET, ["asan-build"]),

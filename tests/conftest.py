@@ -2,11 +2,12 @@
 
 import subprocess
 import uuid
+from pathlib import Path
 
 import pytest
 from harness import ROOT, ReplicaSet, lack
 from mirror_tools import Mirror
-from schedule import longest_first
+from schedule import longest_first, save_longest
 
 OPEN_SETS = []
 
@@ -90,6 +91,15 @@ def release_0_6_0():
 def pytest_collection_modifyitems(config, items):
     if hasattr(config, "workerinput"):
         items[:] = longest_first(items, config.workerinput["workercount"])
+
+
+def pytest_addoption(parser):
+    parser.addoption("--save-longest", type=Path, help="a file for the run's longest tests")
+
+
+def pytest_terminal_summary(terminalreporter, config):
+    if path := config.getoption("--save-longest"):
+        save_longest(terminalreporter.stats.get("passed", []), path)
 
 
 @pytest.hookimpl(wrapper=True)

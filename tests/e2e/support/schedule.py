@@ -4,6 +4,7 @@ from pathlib import Path
 
 # Seconds that the longest tests take. A stale or missing line costs only time.
 LONGEST = Path(__file__).with_name("longest.txt")
+LONG = 40
 
 
 def longest_first(items, workers):
@@ -29,3 +30,13 @@ def longest_first(items, workers):
         del others[:room]
     assert len(ordered) == len(items)
     return ordered
+
+
+def save_longest(reports, path):
+    """Writes this run's longest tests in the form of longest.txt, to be copied over that."""
+    seconds = {}
+    for report in reports:
+        name = report.nodeid.partition("::")[2].partition("[")[0]
+        seconds[name] = max(seconds.get(name, 0), round(report.duration))
+    rows = sorted(((time, name) for name, time in seconds.items() if time >= LONG), reverse=True)
+    path.write_text("".join(f"{time} {name}\n" for time, name in rows))
