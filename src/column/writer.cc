@@ -88,7 +88,8 @@ void Writer::Omit(std::string_view key, uint64_t table_bytes) {
 }
 
 void Writer::Add(std::string_view key, std::optional<bson::View> document, uint64_t table_bytes) {
-  if (rows_to_omit_ != 0 && --rows_to_omit_ != 0) return;
+  if (rows_to_omit_ != 0) --rows_to_omit_;
+  if (rows_to_omit_ != 0) return;
   if (rows_ != 0 &&
       (new_collection_ || rows_ == most_rows_ || key_bytes_ > kMaxKeyBytes || tree_->full())) {
     EndGroup(table_bytes);
