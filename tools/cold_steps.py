@@ -29,7 +29,7 @@ AT_A_RATE: dict[str, Flags] = {
     "hold": {},
     "build": {"--job": "index"},
     "unique": {"--job": "unique"},
-    "rows": {"--job": "index", "--index-key": '{"pdfHash": 1}'},
+    "rows": {"--job": "index", "--index-key": '{"note": 1}'},
     "migrate": {"--job": "migrate"},
 }
 STEPS = [*FLAT_OUT, "beside", *AT_A_RATE]

@@ -35,8 +35,9 @@ class Integers {
 // Turns the lists that ColumnWriter::Encode wrote after its runs back into BSON values.
 class Decoder {
  public:
-  Decoder(Reader& in, Column& column)
+  Decoder(Reader& in, Column& column, std::span<const std::string_view> keys)
       : column_(column),
+        keys_(keys),
         numbers_(in),
         wide_(in),
         sizes_(in),
@@ -88,6 +89,12 @@ class Decoder {
       case static_cast<int>(Type::kDecimal):
         return FillFixed(run, like, numbers_,
                          [&](int64_t low) { return std::array{low, wide_.Next()}; });
+      case static_cast<int>(kObjectIdInKey):
+        return FillFromKeys(run, like, Type::kObjectId);
+      case static_cast<int>(kStringInKey):
+        return FillFromKeys(run, like, Type::kString);
+      case static_cast<int>(kBinaryInKey):
+        return FillFromKeys(run, like, Type::kBinary);
       case static_cast<int>(kUnfit):
       case static_cast<int>(Type::kNull):
       case static_cast<int>(Type::kUndefined):
@@ -137,6 +144,17 @@ class Decoder {
     }
   }
 
+  void FillFromKeys(std::span<Slot> run, Slot like, Type type) {
+    if (keys_.size() != column_.slots.size()) Damaged();
+    like.type = type;
+    for (Slot& slot : run) {
+      const std::string_view key = keys_[&slot - column_.slots.data()];
+      const size_t size = numbers_.Next();
+      if (size == 0 || size > key.size()) Damaged();
+      slot = Make(like, key.substr(key.size() - size, size - (type == Type::kString ? 1 : 0)));
+    }
+  }
+
   Slot Make(Slot like, std::string_view stored) {
     ByteBuffer& bytes = column_.bytes;
     const size_t at = bytes.size();
@@ -149,6 +167,7 @@ class Decoder {
   }
 
   Column& column_;
+  const std::span<const std::string_view> keys_;
   Integers numbers_, wide_, sizes_;
   const std::string text_;
   Integers choices_;
@@ -158,13 +177,14 @@ class Decoder {
 
 }  // namespace
 
-Column::Column(std::string_view stored, size_t slot_count) : slots(slot_count) {
+Column::Column(std::string_view stored, size_t slot_count, std::span<const std::string_view> keys)
+    : slots(slot_count) {
   Reader in(stored);
   Integers gaps(in);
   Integers types(in);
   Integers ranks(in);
   Integers lengths(in);
-  Decoder decoder(in, *this);
+  Decoder decoder(in, *this, keys);
   std::span<Slot> rest(slots);
   for (size_t run = 0; run < gaps.size(); ++run) {
     const uint64_t gap = gaps.Next();

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,8 +35,8 @@ struct alignas(uint64_t) Slot {
 
 struct Column {
   Column() = default;
-  // `stored` must be followed by kPaddingBytes.
-  Column(std::string_view stored, size_t slot_count);
+  // `stored` must be followed by kPaddingBytes. The column of `_id` needs each slot's key.
+  Column(std::string_view stored, size_t slot_count, std::span<const std::string_view> keys = {});
 
   bson::Value scalar(Slot slot) const {
     return {slot.type, {bytes.view().data() + slot.at, slot.size}};
@@ -61,6 +62,8 @@ class ColumnWriter {
   }
   // Of any other type, and at most kMaxValueBytes.
   void AddScalar(uint32_t slot, uint16_t rank, bson::Value value);
+  // The same, if the end of `key` holds the value. Tells whether it does.
+  bool AddInKey(uint32_t slot, uint16_t rank, bson::Value value, std::string_view key);
   // Returns its slot in the columns of its fields.
   uint32_t AddDocument(uint32_t slot, uint16_t rank) {
     Mark(slot, rank, bson::Type::kDocument);
@@ -83,11 +86,16 @@ class ColumnWriter {
     return (numbers_.size() + wide_.size() + sizes_.size()) * sizeof(int64_t) + bytes_.size() +
            runs_.size() * sizeof(Run);
   }
-  // 1 for numbers and identifiers. It grows with the length of other values and with their words:
-  // prose and hashes are seldom indexed or grouped by.
-  double Wordiness() const;
+  // Of the first strings and binaries. Zeros if it has none.
+  struct Lengths {
+    double bytes = 0;
+    double spaces = 0;
+  };
+  Lengths MeanLengths() const;
 
   std::string Encode() const;
+  // As if every slot that is not missing were unfit.
+  std::string EncodePresence() const;
   // It keeps its memory, unless much of that was not used.
   void Clear();
 
@@ -110,7 +118,7 @@ class ColumnWriter {
     bytes_.append(bytes);
   }
   void StartRun(uint64_t mark);
-  void PutRuns(std::string& out) const;
+  void PutRuns(std::string& out, bool unfit) const;
 
   uint64_t run_end_ = 0;
   std::vector<int64_t> numbers_;

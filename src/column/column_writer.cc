@@ -15,7 +15,6 @@ namespace {
 using bson::Type;
 
 constexpr size_t kSampledValues = 128;
-constexpr double kIdentifierBytes = 17;  // A UUID and its subtype.
 constexpr size_t kMaxDictionaryEntries = 1024;
 
 std::optional<int64_t> Hundredths(double value) {
@@ -54,7 +53,7 @@ void ColumnWriter::StartRun(uint64_t mark) {
   runs_.push_back({mark, run_end_});
 }
 
-void ColumnWriter::PutRuns(std::string& out) const {
+void ColumnWriter::PutRuns(std::string& out, bool unfit) const {
   std::vector<int64_t> list(runs_.size());
   const auto put = [&](const auto& field) {
     for (size_t i = 0; i < runs_.size(); ++i) {
@@ -64,7 +63,9 @@ void ColumnWriter::PutRuns(std::string& out) const {
     PutIntegers(out, list);
   };
   put([](Run run, uint64_t /*end*/) { return (run.first >> 32) - (run.previous_end >> 32); });
-  put([](Run run, uint64_t /*end*/) { return static_cast<uint8_t>(run.first); });
+  put([unfit](Run run, uint64_t /*end*/) {
+    return unfit ? static_cast<uint8_t>(kUnfit) : static_cast<uint8_t>(run.first);
+  });
   put([](Run run, uint64_t /*end*/) { return static_cast<uint16_t>(run.first >> 8); });
   put([](Run run, uint64_t end) { return (end - run.first) >> 32; });
 }
@@ -89,21 +90,30 @@ void ColumnWriter::AddScalar(uint32_t slot, uint16_t rank, bson::Value value) {
   Mark(slot, rank, type);
 }
 
-double ColumnWriter::Wordiness() const {
-  if (sizes_.empty()) return 1;
+bool ColumnWriter::AddInKey(uint32_t slot, uint16_t rank, bson::Value value, std::string_view key) {
+  const bool sized = value.is(Type::kString) || value.is(Type::kBinary);
+  if (!sized && !value.is(Type::kObjectId)) return false;
+  const std::string_view bytes = value.bytes().substr(sized ? sizeof(uint32_t) : 0);
+  if (!key.ends_with(bytes)) return false;
+  const Type type = !sized ? kObjectIdInKey : value.is(Type::kString) ? kStringInKey : kBinaryInKey;
+  AddNumber(slot, rank, type, std::ssize(bytes));
+  return true;
+}
+
+ColumnWriter::Lengths ColumnWriter::MeanLengths() const {
+  if (sizes_.empty()) return {};
   const size_t count = std::min(sizes_.size(), kSampledValues);
   const std::string_view sample = bytes_.view().substr(
       0, std::reduce(sizes_.begin(), sizes_.begin() + static_cast<ptrdiff_t>(count)));
   const auto mean = [count](auto sum) {
     return static_cast<double>(sum) / static_cast<double>(count);
   };
-  return std::max(1.0, mean(sample.size()) / kIdentifierBytes) *
-         (1 + mean(std::ranges::count(sample, ' ')));
+  return {mean(sample.size()), mean(std::ranges::count(sample, ' '))};
 }
 
 std::string ColumnWriter::Encode() const {
   std::string out;
-  PutRuns(out);
+  PutRuns(out, /*unfit=*/false);
   PutIntegers(out, numbers_);
   PutIntegers(out, wide_);
   if (!PutDictionary(out, sizes_, bytes_.view())) {
@@ -111,6 +121,15 @@ std::string ColumnWriter::Encode() const {
     PutCompressed(out, bytes_.view());
     PutIntegers(out, {});
   }
+  return out;
+}
+
+std::string ColumnWriter::EncodePresence() const {
+  std::string out;
+  PutRuns(out, /*unfit=*/true);
+  PutIntegers(out, {});
+  PutIntegers(out, {});
+  PutDictionary(out, {}, {});
   return out;
 }
 

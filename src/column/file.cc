@@ -93,11 +93,27 @@ bool MayHold(const Column& others, Slot slot, std::span<const uint16_t> sought) 
   return false;
 }
 
-Group::Node Decode(const Plan& plan, size_t slots, const auto& read) {
-  Group::Node node{std::string(plan.entry->name), Column(read(plan.entry->extent), slots)};
+// Of the rows that are not deleted.
+std::vector<std::string_view> KeysOfDocuments(const Column& root, const Keys& keys) {
+  std::vector<std::string_view> all;
+  all.reserve(root.documents);
+  for (uint32_t row = 0; row < keys.size(); ++row) {
+    if (root.slots[row].type == bson::Type::kDocument) all.push_back(keys[row]);
+  }
+  return all;
+}
+
+// The root is given the `keys` of its rows, and passes them to `_id` as `slot_keys`.
+Group::Node Decode(const Plan& plan, size_t slots, const auto& read, const Keys* keys = nullptr,
+                   std::span<const std::string_view> slot_keys = {}) {
+  Group::Node node{std::string(plan.entry->name),
+                   Column(read(plan.entry->extent), slots, slot_keys)};
   for (const Plan& child : plan.children) {
     if (child.entry->name == kElementsName) {
       node.elements = std::make_unique<Group::Node>(Decode(child, node.column.elements, read));
+    } else if (keys != nullptr && child.entry->name == kIdName) {
+      node.fields.push_back(
+          Decode(child, node.column.documents, read, nullptr, KeysOfDocuments(node.column, *keys)));
     } else {
       node.fields.push_back(Decode(child, node.column.documents, read));
     }
@@ -125,7 +141,8 @@ File::File(std::unique_ptr<const Input> input, uint64_t identity) : input_(std::
   Reader trailer({bytes.data(), bytes.size()});
   const auto size = trailer.Fixed<uint64_t>();
   const auto checksum = trailer.Fixed<uint64_t>();
-  if (trailer.rest() != kMagic) Damaged();
+  outdated_ = trailer.rest() == kOutdatedMagic;
+  if (trailer.rest() != kMagic && !outdated_) Damaged();
   for (Reader index(Read({end - size, size, checksum}, index_, identity)); !index.done();) {
     first_keys_.push_back(index.Bytes());
     directories_.push_back(Extent::Take(index));
@@ -183,7 +200,7 @@ std::unique_ptr<const Group> File::Load(size_t group, const Paths& paths) const 
     return Read(extent, buffer);
   };
   Keys keys(read(keys_extent));
-  Group::Node tree = Decode(plan, keys.size(), read);
+  Group::Node tree = Decode(plan, keys.size(), read, &keys);
   return std::make_unique<Group>(std::move(keys), std::move(tree), paths);
 }
 

@@ -27,6 +27,8 @@ class File {
  public:
   File(std::unique_ptr<const Input> input, uint64_t identity);
 
+  // Whether the table would get more columns if the file were written again.
+  bool outdated() const { return outdated_; }
   size_t groups() const { return first_keys_.size(); }
   std::string_view first_key(size_t group) const { return first_keys_[group]; }
   // The first group that can hold `key` or a later one.
@@ -40,6 +42,7 @@ class File {
   std::string_view Read(const Extent& extent, std::string& buffer, uint64_t seed = 0) const;
 
   const std::unique_ptr<const Input> input_;
+  bool outdated_ = false;
   std::string index_;
   std::vector<std::string_view> first_keys_;
   std::vector<Extent> directories_;

@@ -14,11 +14,20 @@ namespace underway::column {
 
 // The last bytes of a file. Any change of the format takes a new one, and files with another are
 // written again.
-inline constexpr std::string_view kMagic = "uwcols01";
+inline constexpr std::string_view kMagic = "uwcols02";
+// Such a file reads in the same way, but may lack the columns of short values.
+inline constexpr std::string_view kOutdatedMagic = "uwcols01";
 
 // Stored in place of the type of a double that is a whole number of hundredths.
 inline constexpr auto kHundredths = static_cast<bson::Type>(33);
 inline double FromHundredths(int64_t count) { return static_cast<double>(count) / 100; }
+
+// Stored in place of the type of an `_id` whose bytes end its row's key. Only their size is kept.
+inline constexpr auto kObjectIdInKey = static_cast<bson::Type>(35);
+inline constexpr auto kStringInKey = static_cast<bson::Type>(36);  // With its zero byte.
+inline constexpr auto kBinaryInKey = static_cast<bson::Type>(37);  // From its subtype on.
+
+inline constexpr std::string_view kIdName = "_id";
 
 // The columns that are not fields. No field's name holds a zero byte.
 inline constexpr std::string_view kElementsName{"\0e", 2};

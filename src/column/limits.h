@@ -6,7 +6,8 @@ namespace underway::column {
 
 struct Limits {
   uint32_t group_rows = 8192;
-  double table_share = 0.12;  // The most that a group takes, of what its rows take in the table.
+  // Columns of long values are kept while a group takes less of what its rows take in the table.
+  double table_share = 0.12;
 };
 
 }  // namespace underway::column

@@ -53,6 +53,7 @@ Tree::Node& Tree::Child(Node& parent, std::string_view name) {
     return *found->second;
   }
   auto child = std::make_unique<Node>(name, parent.depth + 1);
+  child->id = &parent == &root_ && name == kIdName;
   ++nodes_;
   const std::string_view key = child->name;
   return *(parent.children[key] = std::move(child));
@@ -72,7 +73,14 @@ Tree::Node* Tree::FindField(Node& parent, std::string_view name) {
 [[gnu::always_inline]] inline const char* Tree::AddValue(Node& node, uint32_t slot, uint16_t rank,
                                                          Type type, const char* value) {
   ++node.uses;
-  if (node.skipped) return value + bson::ValueSize(type, value);
+  if (node.skipped || node.id) {
+    const size_t size = bson::ValueSize(type, value);
+    if (node.skipped) node.column.AddUnfit(slot, rank);
+    if (node.skipped || (size <= kMaxScalarBytes &&
+                         node.column.AddInKey(slot, rank, {type, {value, size}}, key_))) {
+      return value + size;
+    }
+  }
   if (type == Type::kString) {
     const uint32_t size = Load<uint32_t>(value);
     if (size <= kMaxScalarBytes) {
@@ -110,9 +118,9 @@ inline void Tree::AddNested(Node& node, uint32_t slot, uint16_t rank, Type type,
   AddFields(node, node.column.AddDocument(slot, rank), value);
 }
 
-void Tree::Add(uint32_t row, bson::View document) {
-  if (root_.skipped) return;
+void Tree::Add(uint32_t row, std::string_view key, bson::View document) {
   ++root_.uses;
+  key_ = key;
   end_ = document.bytes().data() + document.bytes().size();
   elements_left_ = kMaxElementsPerDocument;
   const uint32_t slot = root_.column.AddDocument(row, 0);
@@ -120,10 +128,8 @@ void Tree::Add(uint32_t row, bson::View document) {
 
   if (checksums_ == nullptr) checksums_ = &Child(root_, kChecksumName);
   ++checksums_->uses;
-  if (!checksums_->skipped) {
-    checksums_->column.AddNumber(slot, 0, Type::kInt32,
-                                 static_cast<int32_t>(DocumentChecksum(document)));
-  }
+  checksums_->column.AddNumber(slot, 0, Type::kInt32,
+                               static_cast<int32_t>(DocumentChecksum(document)));
   unmeasured_bytes_ += document.bytes().size();
   if (unmeasured_bytes_ < kBytesPerMeasurement) return;
   full_ = HeldBytes(root_) >= kMaxGroupBytes;
@@ -169,8 +175,9 @@ void Tree::AddFields(Node& node, uint32_t slot, const char* document) {
 void Tree::AddOthers(Node& node, uint32_t slot, std::string_view hashes) {
   Node& others = Child(node, kOthersName);
   ++others.uses;
-  if (others.skipped) return;
-  if (kBinaryHeadBytes + hashes.size() > kMaxValueBytes) return others.column.AddUnfit(slot, 0);
+  if (others.skipped || kBinaryHeadBytes + hashes.size() > kMaxValueBytes) {
+    return others.column.AddUnfit(slot, 0);
+  }
   std::array<char, kMaxValueBytes> binary{static_cast<char>(hashes.size())};
   hashes.copy(&binary[kBinaryHeadBytes], hashes.size());
   others.column.AddScalar(slot, 0,

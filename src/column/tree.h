@@ -32,7 +32,8 @@ class Tree {
     uint32_t last_slot = UINT32_MAX;
     uint32_t uses = 0;      // In this group.
     uint16_t rank = 0;      // As last used.
-    bool skipped = false;   // Neither it nor anything below is recorded. It outlasts the group.
+    bool skipped = false;   // Its slots are all unfit, so nothing below is recorded. It lasts.
+    bool id = false;        // It is the root's `_id`.
     bool repeated = false;  // A document of this group has the name twice, which no slot can say.
     const int depth;
     const std::string name;
@@ -47,7 +48,7 @@ class Tree {
   bool full() const { return full_; }
 
   // Rows that are left out are tombstones.
-  void Add(uint32_t row, bson::View document);
+  void Add(uint32_t row, std::string_view key, bson::View document);
   // Empties the columns, and forgets rare paths to make room for others.
   void NextGroup(uint32_t rows);
 
@@ -69,6 +70,7 @@ class Tree {
   uint64_t unmeasured_bytes_ = 0;  // Of documents.
 
   // Of the document that is being added.
+  std::string_view key_;
   const char* end_ = nullptr;
   uint32_t elements_left_ = 0;
 };

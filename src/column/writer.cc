@@ -16,44 +16,62 @@ constexpr uint32_t kFirstGroupDivisor = 8;
 constexpr uint32_t kGroupsPerTree = 32;
 constexpr uint64_t kUsualErrorBytes = 4 << 10;  // A row's place in the table is known to a block.
 constexpr uint64_t kEntryBytes = 16;            // In the directory, besides the name.
+constexpr uint32_t kLeastRows = 16;  // Fewer are read from the table as fast, if they are short.
+
+// Values are short up to these means. The first fits a name, and the second a digest in hex.
+constexpr double kShortProseBytes = 32;
+constexpr double kShortWordBytes = 64;
+constexpr double kProseSpaces = 2;
+// As stored, for each document. An array of short values counts up to the first, and values of any
+// length up to the second.
+constexpr double kShortStoredBytes = 72;
+constexpr double kSlightStoredBytes = 8;
+constexpr double kSlightBytesPerRow = 2;  // Also those that few documents have.
+constexpr double kColumnHeadBytes = 64;
+constexpr double kIdentifierBytes = 17;  // A UUID and its subtype.
 
 // A column of the group that is being written.
 struct Candidate {
   Tree::Node* node;
-  size_t parent;  // The root is its own.
-  size_t children = 0;
-  std::string stored;  // Empty if it cannot be kept.
-  bool kept = false;
+  size_t parent;       // The root is its own.
+  uint32_t documents;  // About how many have it.
+  std::string stored;  // Empty if its values cannot be kept.
+  bool kept = false;   // With its values.
+  bool listed = false;
+  size_t children = 0;  // That are listed.
   Extent extent;
 
-  // Low for the columns that are cheap and most likely to be asked for. A sparse one counts as if
-  // every row had it.
-  double Cost(uint32_t rows) const {
-    const double rows_with_it = std::clamp(node->uses, 1U, rows);
-    return static_cast<double>(stored.size()) / rows_with_it * node->column.Wordiness();
+  // 0 if its values are short. Otherwise it is low for the columns that are cheap and most likely
+  // to be asked for.
+  double Cost(uint32_t all_documents) const {
+    const auto [bytes, spaces] = node->column.MeanLengths();
+    const double each = (static_cast<double>(stored.size()) - kColumnHeadBytes) / documents;
+    const bool is_short = bytes <= (spaces < kProseSpaces ? kShortWordBytes : kShortProseBytes);
+    if (each <= (is_short ? kShortStoredBytes : kSlightStoredBytes)) return 0;
+    if (each * documents <= kSlightBytesPerRow * all_documents) return 0;
+    return each * std::max(1.0, bytes / kIdentifierBytes) * (1 + spaces);
   }
 };
 
 // Parents come before their children.
-void List(Tree::Node& node, size_t parent, std::vector<Candidate>& out) {
+void List(Tree::Node& node, size_t parent, uint32_t documents, std::vector<Candidate>& out) {
   const size_t own = out.size();
-  out.push_back({&node, parent});
-  // Fetching that many documents one by one is no faster than reading them all.
+  documents = std::clamp(node.uses, 1U, documents);
+  out.push_back({&node, parent, documents});
   if (node.column.unfit() > node.uses / 2) node.skipped = true;
   if (node.skipped || node.repeated) return;
   out[own].stored = node.column.Encode();
   for (auto& [name, child] : node.children) {
-    if (child->uses == 0) continue;
-    ++out[own].children;
-    List(*child, own, out);
+    if (child->uses != 0) List(*child, own, documents, out);
   }
 }
 
-void Choose(std::vector<Candidate>& all, uint32_t rows, uint64_t spent, uint64_t budget) {
+// Returns about how many bytes the group takes, of which `spent` are given.
+uint64_t Choose(std::vector<Candidate>& all, uint64_t spent, uint64_t budget) {
   std::vector<std::pair<double, size_t>> order;
   for (size_t i = 0; i < all.size(); ++i) {
     spent += kEntryBytes + all[i].node->name.size();
-    if (!all[i].stored.empty()) order.emplace_back(all[i].Cost(rows), i);
+    if (!all[i].stored.empty()) order.emplace_back(i == 0 ? 0 : all[i].Cost(all[0].documents), i);
   }
   // Ties go by name, so that the tables of a collection tend to keep the same columns.
   std::ranges::sort(order, {}, [&](const auto& entry) {
@@ -67,9 +85,22 @@ void Choose(std::vector<Candidate>& all, uint32_t rows, uint64_t spent, uint64_t
       bytes += all[i].stored.size();
       if (i == 0) break;
     }
-    if (spent + bytes > budget) continue;
+    if (cost != 0 && spent + bytes > budget) continue;
     spent += bytes;
     for (const size_t i : chain) all[i].kept = true;
+  }
+  return spent;
+}
+
+// Lists the children of the columns that are kept. One that is not says where its values are, but
+// fetching most documents one by one is no faster than reading them all.
+void StandIn(std::vector<Candidate>& all) {
+  for (Candidate& column : all) {
+    column.listed = all[column.parent].kept;
+    if (column.listed && &column != all.data()) ++all[column.parent].children;
+    if (column.kept) continue;
+    const bool sparse = column.documents <= all[0].documents / 2;
+    column.stored = column.listed && sparse ? column.node->column.EncodePresence() : "";
   }
 }
 
@@ -100,7 +131,7 @@ void Writer::Add(std::string_view key, std::optional<bson::View> document, uint6
   }
   keys_.Add(key);
   key_bytes_ += key.size();
-  if (document) tree_->Add(rows_, *document);
+  if (document) tree_->Add(rows_, key, *document);
   ++rows_;
 }
 
@@ -123,19 +154,19 @@ void Writer::EndGroup(uint64_t table_bytes) {
 
 // Returns where its directory is.
 Extent Writer::WriteGroup(uint64_t table_bytes) {
-  if (tree_->root().skipped) return {};
   const std::string keys = keys_.Encode();
   std::vector<Candidate> all;
-  List(tree_->root(), 0, all);
-  const double budget = static_cast<double>(table_bytes + kUsualErrorBytes) * limits_.table_share;
-  Choose(all, rows_, keys.size(), static_cast<uint64_t>(budget));
+  List(tree_->root(), 0, rows_, all);
+  const auto budget = static_cast<uint64_t>(static_cast<double>(table_bytes + kUsualErrorBytes) *
+                                            limits_.table_share);
+  if (Choose(all, keys.size(), budget) > budget && rows_ < kLeastRows) return {};
   // A group that is tiny, or mostly tombstones, says little about the next one.
   if (table_bytes >= 8 * kUsualErrorBytes && tree_->root().uses > rows_ / 2) {
     for (const Candidate& column : all) {
       if (!column.stored.empty()) column.node->skipped = !column.kept;
     }
   }
-  if (!all[0].kept) return {};
+  StandIn(all);
 
   std::string bytes;
   const auto place = [&](std::string_view part) {
@@ -145,7 +176,7 @@ Extent Writer::WriteGroup(uint64_t table_bytes) {
   // The smallest lie last, in the pages that every scan reads for the keys and the directory.
   std::vector<Candidate*> by_size;
   for (Candidate& column : all) {
-    if (column.kept) by_size.push_back(&column);
+    if (!column.stored.empty()) by_size.push_back(&column);
   }
   std::ranges::sort(by_size, std::greater(), [](const Candidate* c) { return c->stored.size(); });
   for (Candidate* column : by_size) column->extent = place(column->stored);
@@ -153,6 +184,7 @@ Extent Writer::WriteGroup(uint64_t table_bytes) {
   std::string directory;
   place(keys).Put(directory);
   for (const Candidate& column : all) {
+    if (!column.listed) continue;
     PutBytes(directory, column.node->name);
     column.extent.Put(directory);
     PutVarint(directory, column.children);

@@ -1,7 +1,9 @@
 // Writes the column file of one table, as the table is written or read. One thread.
 //
-// Each group of rows takes at most a fixed share of what those rows take in the table. If its
-// columns need more, the ones with long and costly values are left out.
+// A field of short values always has its column, since any of them may be indexed, and in a small
+// document they are most of the bytes. Prose and long lists have theirs, cheapest first, while the
+// group is within its share of the table. Of any other field the file says which rows hold it, so
+// that a scan reads only those from the table, unless they are most.
 #pragma once
 
 #include <cstdint>

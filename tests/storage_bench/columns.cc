@@ -134,7 +134,7 @@ class Bench {
 int main(int argc, char** argv) {
   underway::Settings settings;
   CLI::App app("Measures column files. TMPDIR says where. Each figure is for one document.");
-  app.add_option("--shape", settings.shape, "invoices, orders, events or readings");
+  app.add_option("--shape", settings.shape, "One of those in shapes.cc");
   app.add_option("--documents", settings.documents, "A multiple of 500");
   app.add_option("--updates", settings.updates);
   app.add_option("--cache-mb", settings.cache_mb);

@@ -108,17 +108,57 @@ bson::Document Reading(uint32_t number, uint32_t revision) {
       .Finish();
 }
 
-}  // namespace
+// Small and nested, with a random id.
+bson::Document Payment(uint32_t number, uint32_t revision) {
+  Random random(8, number);
+  const uint64_t payer = random.Below(200'000);
+  bson::Builder out;
+  out.Add("_id", bson::Binary{Noise({9, number}, 16), 4});
+  out.Add("account", ObjectId(random.Below(100'000) * 31).value());
+  out.Open("payer").Add("email", Email(payer)).Add("country", Word(payer % 30)).Close();
+  out.Open("amount").Add("value", Money(random.Below(90'000)).value());
+  out.Add("currency", Word(payer % 5)).Close().Add("state", Word((number + revision) % 4));
+  out.Add("at", bson::Date{kEpochMillis + number * 7});
+  if (random.Below(50) == 0) out.Add("complaint", Prose(random, 120));
+  return out.Finish();
+}
 
-std::vector<Shape> Shapes() {
-  const auto invoice = [invoices = bench::Invoices({})](uint32_t number, uint32_t revision) {
+// Nothing but short values, in 120 optional fields: the most that columns take.
+bson::Document Record(uint32_t number, uint32_t revision) {
+  Random random(10 + revision, number);
+  bson::Builder out;
+  out.Add("_id", ObjectId(number).value());
+  for (int field = 0; field < 120; ++field) {
+    if (random.Below(2) == 0) continue;
+    const std::string name = fmt::format("f{}", field);
+    field % 3 == 0   ? out.Add(name, Word(random.Below(5000)))
+    : field % 3 == 1 ? out.Add(name, static_cast<int32_t>(random.Below(100'000)))
+                     : out.Add(name, random.Fraction());
+  }
+  return out.Finish();
+}
+
+auto InvoicesOf(const bench::Dataset& dataset) {
+  return [invoices = bench::Invoices(dataset)](uint32_t number, uint32_t revision) {
     std::string bytes;
     invoices.Append(bytes, {number + 1, static_cast<bench::Revision>(1 + revision)});
     return bson::Document(std::move(bytes));
   };
+}
+
+}  // namespace
+
+std::vector<Shape> Shapes() {
   return {
+      {"small-invoices",
+       InvoicesOf({.document_bytes = 200}),
+       {{"firm", "status", "due"}, {"number"}, {"total"}, {"note"}}},
+      {"payments",
+       Payment,
+       {{"account", "at"}, {"payer.email"}, {"amount.currency", "amount.value"}, {"complaint"}}},
+      {"records", Record, {{"f90", "f7"}, {"f2"}}},
       {"invoices",
-       invoice,
+       InvoicesOf({}),
        {{"firm", "status", "due"},
         {"number"},
         {"customer.name"},

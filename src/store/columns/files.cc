@@ -89,10 +89,12 @@ bool ColumnFiles::IsCovered(const std::string& table) const {
   return known != known_.end() && known->second.column_bytes != 0;
 }
 
-void ColumnFiles::SetColumnBytes(const std::string& table, uint64_t bytes) {
+void ColumnFiles::SetFile(const std::string& table, uint64_t bytes, bool outdated) {
   const std::lock_guard lock(mutex_);
-  if (const auto known = known_.find(table); known != known_.end())
+  if (const auto known = known_.find(table); known != known_.end()) {
     known->second.column_bytes = bytes;
+    known->second.outdated = outdated;
+  }
 }
 
 void ColumnFiles::Add(const Table& table, const std::optional<std::string>& written) {
@@ -133,7 +135,7 @@ std::shared_ptr<const column::File> ColumnFiles::Open(const Table& table) {
     auto input = std::make_unique<FileInput>(files_, table.name + kExtension);
     const uint64_t bytes = input->size();
     auto file = std::make_shared<column::File>(std::move(input), Identity(TablePath(table)));
-    SetColumnBytes(table.name, bytes);
+    SetFile(table.name, bytes, file->outdated());
     return file;
   } catch (const Error& error) {
     Discard(table, error);
@@ -147,7 +149,7 @@ void ColumnFiles::Discard(const Table& table, const Error& cause) {
   LogWarning("the columns of table {} will be written again: {}", table.name, cause.what());
   // Removed first, or upkeep could find its index sound and count it as covered again.
   RemoveFile(table.name + kExtension);
-  SetColumnBytes(table.name, 0);
+  SetFile(table.name, 0, /*outdated=*/false);
 }
 
 void ColumnFiles::DiscardAll(const Error& cause) {
@@ -159,6 +161,15 @@ std::vector<ColumnFiles::Table> ColumnFiles::List(bool covered) const {
   std::vector<Table> tables;
   for (const auto& [name, known] : known_) {
     if ((known.column_bytes != 0) == covered) tables.push_back({name, known.table_bytes});
+  }
+  return tables;
+}
+
+std::vector<ColumnFiles::Table> ColumnFiles::Outdated() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Table> tables;
+  for (const auto& [name, known] : known_) {
+    if (known.outdated) tables.push_back({name, known.table_bytes});
   }
   return tables;
 }
@@ -193,7 +204,8 @@ ColumnCoverage ColumnFiles::coverage() const {
   const std::lock_guard lock(mutex_);
   ColumnCoverage sum;
   for (const auto& [name, known] : known_) {
-    (known.column_bytes != 0 ? sum.covered_bytes : sum.uncovered_bytes) += known.table_bytes;
+    const bool covered = known.column_bytes != 0 && !known.outdated;
+    (covered ? sum.covered_bytes : sum.uncovered_bytes) += known.table_bytes;
     sum.column_bytes += known.column_bytes;
   }
   return sum;

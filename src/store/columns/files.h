@@ -56,6 +56,8 @@ class ColumnFiles {
 
   // Oldest first.
   std::vector<Table> Uncovered() const { return List(/*covered=*/false); }
+  // Those whose file serves until it is replaced by one with more columns.
+  std::vector<Table> Outdated() const;
   // Notices files that somebody removed.
   void Survey();
   // They have the last claim on the disk.
@@ -71,12 +73,13 @@ class ColumnFiles {
   struct Known {
     uint64_t table_bytes = 0;
     uint64_t column_bytes = 0;  // 0 until the file has been opened.
+    bool outdated = false;
   };
 
   bool IsWorthwhile(const Table& table) const { return table.bytes >= options_.least_table_bytes; }
   std::vector<Table> List(bool covered) const;
   bool IsCovered(const std::string& table) const;
-  void SetColumnBytes(const std::string& table, uint64_t bytes);
+  void SetFile(const std::string& table, uint64_t bytes, bool outdated);
   uint64_t Identity(const std::filesystem::path& table) const;
   void RemoveFile(const std::string& name);
 

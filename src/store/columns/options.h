@@ -20,7 +20,7 @@ struct ColumnOptions {
 
 struct ColumnCoverage {
   uint64_t covered_bytes = 0;    // Of the tables of documents that have a column file.
-  uint64_t uncovered_bytes = 0;  // Of those that are to get one.
+  uint64_t uncovered_bytes = 0;  // Of those that are to get one, or a better one.
   uint64_t column_bytes = 0;
 };
 

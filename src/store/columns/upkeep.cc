@@ -1,5 +1,8 @@
 #include "store/columns/upkeep.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "base/logging.h"
 #include "base/pool.h"
 #include "engine/table_file.h"
@@ -24,6 +27,7 @@ class Upkeep {
     ColumnFiles& columns = database.columns();
     std::vector<ColumnFiles::Table> tables = columns.Uncovered();
     std::erase_if(tables, [&](const auto& table) { return columns.Open(table) != nullptr; });
+    std::ranges::move(columns.Outdated(), std::back_inserter(tables));
     bool all = true;
     for (const ColumnFiles::Table& table : tables) {
       if (Interrupted(database) || !columns.HasRoom()) break;

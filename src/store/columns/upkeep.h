@@ -1,4 +1,4 @@
-// Private to the store: writes the column files that are lacking. Those are of tables
+// Private to the store: writes the column files that are lacking or outdated. Those are of tables
 // from an earlier release or another member, and any that were lost or damaged.
 #pragma once
 

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
 #include "bson/json.h"
+#include "bson/key.h"
 #include "column/writer.h"
 #include "filter/filter.h"
 #include "index/keys.h"
@@ -215,13 +217,13 @@ TEST(ColumnFileTest, EachRowHasItsDocumentsChecksum) {
   }
 }
 
-TEST(ColumnFileTest, AFileStaysWithinItsShareByLeavingOutLongValuesFirst) {
+TEST(ColumnFileTest, LongValuesHaveColumnsOnlyWithinTheFilesShare) {
   std::mt19937_64 random(1);
   Rows rows;
   uint64_t table_bytes = 0;
   for (int i = 0; i < 20'000; ++i) {
     bson::Builder out;
-    out.Add("hash", bson::Binary{RandomBytes(64)}).Add("uuid", bson::Binary{RandomBytes(16), 4});
+    out.Add("hash", bson::Binary{RandomBytes(80)}).Add("uuid", bson::Binary{RandomBytes(16), 4});
     out.Add("text", bson::Binary{RandomBytes(200)}).Add("n", static_cast<int>(random() % 1000));
     table_bytes += TableBytes(rows.emplace_back(out.Finish()));
   }
@@ -229,6 +231,75 @@ TEST(ColumnFileTest, AFileStaysWithinItsShareByLeavingOutLongValuesFirst) {
   EXPECT_LT(bytes.size(), table_bytes * 12 / 100);
   EXPECT_EQ(Check(Open(bytes), rows, {"uuid", "n", "absent"}), rows.size());
   EXPECT_EQ(Check(Open(bytes), rows, {"hash"}), 0);
+}
+
+TEST(ColumnFileTest, EveryShortFieldHasAColumnHoweverSmallTheDocument) {
+  std::mt19937_64 random(1);
+  Rows rows;
+  for (int i = 0; i < 20'000; ++i) {
+    bson::Builder out;
+    out.Add("n", static_cast<int64_t>(random())).Add("uuid", bson::Binary{RandomBytes(16), 4});
+    out.Open("a").Add("name", fmt::format("{:x} de la {:x}", random() >> 32, random() >> 32));
+    out.Add("digest", fmt::format("{:x}{:x}{:x}{:x}", random(), random(), random(), random()));
+    out.Close().OpenArray("codes");
+    for (int code = 0; code < 4; ++code) out.Push(fmt::format("{:x}", random() >> 16));
+    out.Close().Add("state", fmt::format("one of a few long and wordy phrases: {}", i % 5));
+    rows.push_back(out.Finish());
+  }
+  const File file = Open(Write(rows, {}));
+  EXPECT_EQ(Check(file, rows, {"n", "uuid", "a.name", "a.digest", "codes", "state"}), rows.size());
+}
+
+TEST(ColumnFileTest, OnlyTheRowsThatHoldAFieldWithoutAColumnAreLeftToTheTable) {
+  Rows rows;
+  for (int i = 0; i < 20'000; ++i) {
+    bson::Builder out;
+    out.Add("uuid", bson::Binary{RandomBytes(16), 4});
+    if (i % 10 == 0) out.Add("long", bson::Binary{RandomBytes(150)});
+    if (i % 20 == 0) out.Open("a").Add("longer", bson::Binary{RandomBytes(500)}).Close();
+    rows.push_back(out.Finish());
+  }
+  const File file = Open(Write(rows, {}));
+  EXPECT_EQ(Check(file, rows, {"uuid", "long"}), 18'000);
+  EXPECT_EQ(Check(file, rows, {"uuid", "a.longer"}), 19'000);
+}
+
+TEST(ColumnFileTest, AnIdThatItsKeyHoldsIsNotStoredTwice) {
+  const auto any_id = [](int kind) {
+    bson::Builder out;
+    if (kind == 0) out.Add("_id", bson::Binary{RandomBytes(16), 4});
+    if (kind == 1) out.Add("_id", bson::Value(bson::Type::kObjectId, RandomBytes(12)));
+    // Some have a byte that the key escapes.
+    if (kind == 2) out.Add("_id", RandomBytes(16));
+    if (kind == 3) out.Open("_id").Add("_id", RandomBytes(3)).Close();
+    return out.Finish();
+  };
+  std::map<std::string, std::optional<bson::Document>> rows;
+  for (int i = 0; i < 4000; ++i) {
+    const bson::Document document = any_id(i % 4);
+    rows[bson::Key(document["_id"])] = i % 7 == 0 ? std::nullopt : std::optional(document);
+  }
+  std::string bytes;
+  Writer writer([&](std::string_view more) { bytes += more; }, {});
+  for (const auto& [key, row] : rows) {
+    writer.Add(key, row ? std::optional(row->view()) : std::nullopt, 0);
+  }
+  writer.Finish(kIdentity, 0);
+  EXPECT_LT(bytes.size(), rows.size() * 20);
+
+  const File file = Open(bytes);
+  ByteBuffer assembled;
+  size_t seen = 0;
+  for (size_t number = 0; number < file.groups(); ++number) {
+    const auto group = file.Load(number, Paths(Dotted{"_id"}));
+    for (uint32_t row = 0; row < group->keys().size(); ++row, ++seen) {
+      const std::optional<bson::Document>& stored = rows.at(std::string(group->keys()[row]));
+      ASSERT_EQ(group->deleted(row), !stored);
+      ASSERT_TRUE(!stored ||
+                  (group->Assemble(row, assembled) && assembled.view() == stored->bytes()));
+    }
+  }
+  EXPECT_EQ(seen, rows.size());
 }
 
 TEST(ColumnFileTest, AMapOfManyKeysKeepsItsCommonOnesAndSaysWhichRowsHoldTheRest) {

@@ -24,7 +24,7 @@ bson::OwnedValue AnyField(test::RandomBson& random, int depth) {
   return bson::OwnedValue(array ? made.view().AsArray() : made.view().AsDocument());
 }
 
-// A small table has no columns, and they may take only a share of a large one's size.
+// A small table has no columns, and long values have them only within a share of a large one.
 std::string Padding(test::RandomBson& random) {
   std::string padding;
   while (padding.size() < 1500) PutFixed(padding, random.Bits());

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/metrics.h"
+#include "column/format.h"
 #include "store/layers/layer.h"
 #include "store/rocks.h"
 #include "support/faulty_disk.h"
@@ -253,6 +254,28 @@ TEST_P(DocumentScanTest, TablesWithoutColumnsGetThemAndCopiesHaveNone) {
   EXPECT_THAT(Listed(dir_.path() / "copy", ".col"), testing::IsEmpty());
   store().Install(dir_.path() / "copy");
   AwaitCoverage();
+  EXPECT_EQ(RowsFromTables(), 0);
+}
+
+TEST_F(DocumentScanTest, AnOutdatedFileServesUntilItIsReplaced) {
+  Create();
+  Fill(0, 1000, 200);
+  store().Barrier();
+  const fs::path file = Listed(path(), ".col").at(0);
+  const auto magic = [&] {
+    std::string bytes;
+    std::ifstream(file).seekg(-8, std::ios::end) >> bytes;
+    return bytes;
+  };
+  {
+    const auto postponed = store().PostponeCompactions();  // Upkeep then waits.
+    std::fstream(file).seekp(-8, std::ios::end) << column::kOutdatedMagic;
+    EXPECT_EQ(RowsFromTables(), 0);
+    EXPECT_NE(store().statistics().columns.uncovered_bytes, 0);
+    EXPECT_EQ(magic(), column::kOutdatedMagic);
+  }
+  AwaitCoverage();
+  EXPECT_EQ(magic(), column::kMagic);
   EXPECT_EQ(RowsFromTables(), 0);
 }
 
