@@ -37,6 +37,8 @@ bool InJob() {
 }
 bool InMigration() { return Task::Current() != nullptr && Task::Current()->copies_data(); }
 
+bool ReadsAhead(const Task& task) { return !InJob() || task.scheduler().reads_ahead(); }
+
 size_t MostRead(const Task& task, size_t size) {
   return task.DiskIsLimited(kRead) ? std::min(size, task.scheduler().transfer_bytes(kRead)) : size;
 }
@@ -105,9 +107,10 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
     size_t done = 0;
     do {
       const size_t wanted = std::min(most, size - done);
-      task->Transfer(kRead, {}, [&] {
+      const uint64_t disk_bytes = task->Transfer(kRead, {}, [&] {
         status = target()->Read(offset + done, wanted, options, result, scratch + done, debug);
       });
+      if (!ReadsAhead(*task)) OnFetched(*task, offset + done, wanted, disk_bytes);
       done += result->size();
       if (result->size() < wanted) break;
     } while (status.ok() && done < size);
@@ -126,6 +129,7 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
     Task* task = Task::Current();
     if (task == nullptr) return target()->Prefetch(offset, size, options, debug);
     IOStatus status;
+    if (!ReadsAhead(*task)) return status;
     for (size_t piece = 0; status.ok() && size > 0; offset += piece, size -= piece) {
       piece = MostRead(*task, size);
       status = PrefetchPiece(*task, offset, piece, options, debug);
@@ -146,12 +150,17 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
       rocksdb::Slice read;
       status = target()->Read(offset + size - 1, 1, options, &read, &last, debug);
     });
+    OnFetched(task, offset, size, disk_bytes);
+    return status;
+  }
+
+  void OnFetched(const Task& task, uint64_t offset, size_t size, uint64_t disk_bytes) const {
     const bool missed = disk_bytes > size / 2;
     if (InMigration()) misses_.Record(size, missed);
-    if ((limited || InMigration()) && scanned_ && missed && offset > kPassedBytes) {
+    if ((task.DiskIsLimited(kRead) || InMigration()) && scanned_ && missed &&
+        offset > kPassedBytes) {
       Drop(*target(), PageStart(offset - kPassedBytes), offset - kPassedBytes + size);
     }
-    return status;
   }
 
   const bool scanned_;  // A table that a job reads once, in order.

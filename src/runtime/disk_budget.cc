@@ -9,7 +9,9 @@ namespace {
 
 // Of the capacity. Operations also come in bursts that nobody paces, as from the log.
 constexpr DiskUse kSafeShare{.bytes = 0.85, .operations = 0.75};
-constexpr double kNearShare = 0.95;  // Below this, slight stalls have other causes.
+constexpr double kStatedShare = 0.95;      // Of a stated cap on bytes.
+constexpr double kLeastStatedShare = 0.1;  // However much requests take.
+constexpr double kNearShare = 0.95;        // Below this, slight stalls have other causes.
 constexpr double kLiftedAt = 4;
 constexpr double kSameWithin = 0.2;
 constexpr double kRepeatedWithin = 0.1;  // From one interval to the next.
@@ -40,12 +42,15 @@ constexpr double kSpareOfRequests =
     0.45;  // A disk that serves them very likely has this much more.
 constexpr double kVerySlow = 20 << 20;
 constexpr double kManyOperations = 2000;  // In a second. So many transfers keep up with any job.
+constexpr double kSmallTransferBytes = 32 << 10;
+constexpr Seconds kShortestMemory{0.5};
 constexpr Seconds kShortMemory{1};
 constexpr Seconds kPeakMemory{30};
 
 }  // namespace
 
 double DiskBudget::Growth() const {
+  if (ceiling_.bytes != kUnlimited) return kUnlimited;
   const double growth = std::pow(kSafeShare.*unit_, 1 - std::pow(worked_ / patience_, 2));
   return growth < kLiftedAt ? growth : kUnlimited;
 }
@@ -54,10 +59,11 @@ Seconds DiskBudget::TimeAtLimit(DiskUse use) const {
   const double operations =
       std::max(kSafeShare.operations * ceiling_.operations - requests_.operations,
                kFloorShare * ceiling_.operations);
+  const double bytes = std::max(kStatedShare * ceiling_.bytes - std::max(uncharged_bytes_, 0.0),
+                                kLeastStatedShare * ceiling_.bytes);
   const double growth = Growth();
-  return Seconds(
-      std::max({use.bytes / (kSafeShare.bytes * ceiling_.bytes), use.operations / operations,
-                growth == kUnlimited ? 0 : use.*unit_ / (capacity_.*unit_ * growth)}));
+  return Seconds(std::max({use.bytes / bytes, use.operations / operations,
+                           growth == kUnlimited ? 0 : use.*unit_ / (capacity_.*unit_ * growth)}));
 }
 
 double DiskBudget::rate() const {
@@ -75,14 +81,20 @@ size_t DiskBudget::transfer_bytes() const {
   return small ? kTransferBytes / 8 : kTransferBytes;
 }
 
+bool DiskBudget::operations_are_scarce() const {
+  return TimeAtLimit({0, 1}) > TimeAtLimit({kSmallTransferBytes, 0});
+}
+
 Deadline DiskBudget::Charge(Clock::time_point now, DiskUse use, Clock::duration waited,
                             bool exempt) {
   const Seconds time = TimeAtLimit(use);
   moved_ += use.*unit_;
+  charged_bytes_ += use.bytes;
   interval_.use.bytes += use.bytes;
   interval_.use.operations += use.operations;
   const Seconds own = std::max(time, Seconds(use.bytes / kFastDiskBytes));
-  if (waited > std::max(use.operations, 1.0) * kPromptWait + own) OnStall(now, waited);
+  const bool stalled = waited > std::max(use.operations, 1.0) * kPromptWait + own;
+  if (stalled && ceiling_.bytes == kUnlimited) OnStall(now, waited);
   return exempt || use.operations == 0 ? now : bucket_.Take(now, time.count(), 1);
 }
 
@@ -138,7 +150,12 @@ void DiskBudget::Judge(DiskUse moved, double stalled_share) {
   worked_ = {};
 }
 
-void DiskBudget::Observe(Seconds elapsed, DiskUse requests) {
+void DiskBudget::Observe(Seconds elapsed, DiskUse requests, double all_bytes) {
+  // A total that begins or ends jumps.
+  const double all = std::clamp(all_bytes / elapsed.count(), 0.0, 2 * ceiling_.bytes);
+  const double uncharged = all - std::exchange(charged_bytes_, 0) / elapsed.count();
+  uncharged_bytes_ =
+      std::lerp(uncharged_bytes_, uncharged, std::min(1.0, elapsed / kShortestMemory));
   const double moved = std::exchange(moved_, 0) / elapsed.count();
   const double weight = std::min(1.0, elapsed / kShortMemory);
   for (const auto unit : {&DiskUse::bytes, &DiskUse::operations}) {

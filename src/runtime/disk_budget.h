@@ -6,6 +6,10 @@
 // then gives the same rate, in bytes or in operations, and is tested seldom from then on. Stalls
 // with other causes do not, and their limit is gone in two seconds.
 //
+// A cap on bytes that the machine states needs no search, which could only mistake its stalls for a
+// cap on operations. Background work gets nearly all of it, less what other threads
+// move.
+//
 // Invariant: a limit that was found stays above a sixth of what the work has lately reached, since
 // others may fill the disk however little this work does. No clock; not thread-safe.
 #pragma once
@@ -39,13 +43,15 @@ class DiskBudget {
   // Accounts for a transfer that has just ended after waiting this long for the disk. Transfers may
   // overlap. Returns when the thread may go on.
   Deadline Charge(Clock::time_point now, DiskUse use, Clock::duration waited, bool exempt);
-  // Call it about ten times a second while there is work.
-  void Observe(Seconds elapsed, DiskUse requests);
+  // Call it about ten times a second while there is work. `all_bytes` were moved by any thread.
+  void Observe(Seconds elapsed, DiskUse requests, double all_bytes);
 
   // In bytes a second of whole transfers, or kUnlimited.
   double rate() const;
   // More than kTransferBytes where operations are few, and less on a very slow disk.
   size_t transfer_bytes() const;
+  // Whether small transfers would move less than large ones.
+  bool operations_are_scarce() const;
 
  private:
   // From the end of a stall.
@@ -62,7 +68,9 @@ class DiskBudget {
   void Judge(DiskUse moved, double stalled_share);
 
   DiskCap ceiling_;
-  DiskUse requests_;  // In a second, of late.
+  DiskUse requests_;            // In a second, of late.
+  double charged_bytes_ = 0;    // Since Observe.
+  double uncharged_bytes_ = 0;  // In a second, of late.
   TokenBucket bucket_{std::chrono::milliseconds(10)};
   Clock::time_point stalled_until_;
   Interval interval_;

@@ -111,11 +111,13 @@ Machine Machine::Read(const fs::path& directory, const fs::path& root) {
   for (const fs::path& group : Groups(root, "cpu")) {
     machine.quota = std::min(machine.quota, Quota(group));
   }
-  const std::string disk = DiskOf(directory, root);
+  const std::string& disk = machine.device = DiskOf(directory, root);
   if (disk.empty()) return machine;
   for (const fs::path& group : Groups(root, "blkio")) {
     for (const Direction direction : {kRead, kWrite}) {
+      const double looser = machine.disk[direction].bytes;
       LowerToCap(machine.disk[direction].bytes, group, disk, direction, "bps");
+      if (machine.disk[direction].bytes < looser) machine.capped_by[direction] = group;
       LowerToCap(machine.disk[direction].operations, group, disk, direction, "iops");
     }
   }
@@ -123,6 +125,18 @@ Machine Machine::Read(const fs::path& directory, const fs::path& root) {
 }
 
 int Machine::threads() const { return static_cast<int>(std::min<double>(cores, std::ceil(quota))); }
+
+int64_t Machine::Moved(Direction direction) const {
+  const fs::path& group = capped_by[direction];
+  if (group.empty()) return 0;
+  const bool reads = direction == kRead;
+  auto bytes = Field(group / "io.stat", device, reads ? " rbytes=" : " wbytes=");
+  if (!bytes) {
+    bytes = Field(group / "blkio.throttle.io_service_bytes_recursive", device,
+                  reads ? " Read " : " Write ");
+  }
+  return static_cast<int64_t>(bytes.value_or(0));
+}
 
 Memory Memory::Read(const fs::path& root) {
   const double available_kib = Field(root / "proc/meminfo", "MemAvailable:").value_or(0);

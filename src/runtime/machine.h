@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <limits>
+#include <string>
 
 namespace underway::runtime {
 
@@ -26,10 +27,15 @@ struct Machine {
 
   // The threads that can run at once without passing the quota, rounded up.
   int threads() const;
+  // The running total of bytes that count against the cap on bytes, or 0 without one. The process's
+  // own total would not do: it has a whole folio of the kernel's cache for each sync of the log.
+  int64_t Moved(Direction direction) const;
 
   int cores = 1;              // That it may run on.
   double quota = kUnlimited;  // Of processor time, in cores.
   std::array<DiskCap, 2> disk{};
+  std::string device;                              // As "major:minor".
+  std::array<std::filesystem::path, 2> capped_by;  // The group with that cap on bytes.
 };
 
 struct Memory {

@@ -32,11 +32,17 @@ void Policy::ObserveWaits(const Waits& waits, Seconds elapsed) {
   const int64_t reads = waits.table_reads - std::exchange(table_reads_, waits.table_reads);
   since_disk_request_ = syncs + reads > 0 ? Seconds::zero() : since_disk_request_ + elapsed;
   sync_.Observe(waits.log_syncs, elapsed);
+  const auto moved = [&](Direction way) {
+    return static_cast<double>(waits.disk_bytes[way] -
+                               std::exchange(disk_bytes_[way], waits.disk_bytes[way]));
+  };
   disk_[kRead].Observe(elapsed,
-                       {kBytesPerRead * static_cast<double>(reads), static_cast<double>(reads)});
+                       {kBytesPerRead * static_cast<double>(reads), static_cast<double>(reads)},
+                       moved(kRead));
   const auto logged =
       static_cast<double>(waits.log_bytes - std::exchange(log_bytes_, waits.log_bytes));
-  disk_[kWrite].Observe(elapsed, {logged, kOperationsPerSync * static_cast<double>(syncs)});
+  disk_[kWrite].Observe(elapsed, {logged, kOperationsPerSync * static_cast<double>(syncs)},
+                        moved(kWrite));
 }
 
 Deadline Policy::ChargeCore(Priority priority, Clock::time_point now, Seconds used) {

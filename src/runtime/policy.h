@@ -19,6 +19,7 @@ struct Waits {
   int64_t table_reads = 0;          // How often, likewise.
   Clock::duration apply_lag{};      // Of the oldest entry now.
   int64_t log_bytes = 0;
+  std::array<int64_t, 2> disk_bytes{};  // By Direction: Machine::Moved.
 };
 
 class Policy {
@@ -44,6 +45,9 @@ class Policy {
   // kUnlimited while no request uses the disk.
   double disk_rate(Direction direction) const;
   size_t transfer_bytes(Direction direction) const { return disk_[direction].transfer_bytes(); }
+  bool operations_are_scarce(Direction direction) const {
+    return disk_[direction].operations_are_scarce();
+  }
 
  private:
   bool DiskIsShared() const;
@@ -55,6 +59,7 @@ class Policy {
   int64_t log_syncs_ = 0;
   int64_t log_bytes_ = 0;
   int64_t table_reads_ = 0;
+  std::array<int64_t, 2> disk_bytes_{};
   bool job_ran_ = false;  // Since ObserveWaits.
   Seconds since_disk_request_{kUnlimited};
 };

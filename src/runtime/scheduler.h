@@ -54,6 +54,9 @@ class Scheduler {
   // In bytes a second, or kUnlimited.
   double disk_rate(Direction direction) const { return disk_rates_[direction]; }
   size_t transfer_bytes(Direction direction) const { return transfer_bytes_[direction]; }
+  // Whether a job should ask for bytes before it needs them. On a disk that is short of bytes that
+  // gains nothing, and whatever is evicted first, or lies past the end of a round, is read twice.
+  bool reads_ahead() const { return reads_ahead_; }
 
  private:
   friend class Task;
@@ -74,6 +77,7 @@ class Scheduler {
   std::atomic<bool> owns_busy_cores_ = false;
   std::array<std::atomic<double>, 2> disk_rates_ = {kUnlimited, kUnlimited};
   std::array<std::atomic<size_t>, 2> transfer_bytes_ = {kTransferBytes, kTransferBytes};
+  std::atomic<bool> reads_ahead_ = true;
 
   std::once_flag timer_loop_started_;
   std::shared_ptr<EventLoop> timer_loop_;
@@ -81,6 +85,7 @@ class Scheduler {
 
   std::mutex mutex_;
   HeadStart head_start_;
+  Machine latest_machine_ = machine_;
   Policy policy_;
   Clock::time_point use_read_at_ = Clock::now();
   Clock::time_point waits_read_at_ = use_read_at_;

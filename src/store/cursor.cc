@@ -14,6 +14,8 @@ namespace underway::store {
 namespace {
 
 constexpr size_t kBulkReadaheadBytes = 512 << 10;
+// A side buffer lies in many tables, of which each piece of a merge needs a little.
+constexpr size_t kSideReadaheadBytes = 32 << 10;
 // One move steps over any number of deleted keys, unseen by Operation::Tick.
 constexpr uint64_t kMaxInlineSkips = 1024;
 
@@ -153,7 +155,9 @@ Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base, D
       HasPrefixes(family) && family != Family::kSide && base.size() > sizeof(Prefix::id) && !filter;
   options.table_filter = std::move(filter);
   options.fill_cache = access == Access::kCached;
-  if (access == Access::kBulk && state_->forward) options.readahead_size = kBulkReadaheadBytes;
+  if (access == Access::kBulk && state_->forward) {
+    options.readahead_size = family == Family::kSide ? kSideReadaheadBytes : kBulkReadaheadBytes;
+  }
   for (const auto& leftover : snapshot.schema_->leftovers) {
     for (const Leftover::Place& place : leftover->places) {
       if (family == place.index.family && base.starts_with(PrefixBytes(place.index)))

@@ -75,6 +75,8 @@ class Simulation {
     return {bytes_ / seconds, syncs_.empty() ? 0 : syncs_[syncs_.size() * 99 / 100]};
   }
 
+  bool operations_are_scarce() const { return policy_.operations_are_scarce(kWrite); }
+
   Disk disk;
   double most_bytes = kTransferBytes;  // Of a transfer.
   double syncs_per_second = kSyncsPerSecond;
@@ -103,6 +105,7 @@ class Simulation {
       At(disk.Submit(time, size, 1), [=, this] {
         const Deadline now(Span(now_));
         bytes_ += size;
+        waits_.disk_bytes[kWrite] += std::llround(size);
         policy_.ChargeCore(Priority::kJob, now, {});
         const Deadline until =
             policy_.ChargeDisk(Priority::kJob, kWrite, now, {size, 1}, Span(now_ - time));
@@ -120,6 +123,7 @@ class Simulation {
         const int64_t micros = std::llround(1e6 * (now_ - time));
         ++waits_.log_syncs.counts[metrics::Distribution::BucketOf(micros)];
         waits_.log_bytes += std::llround(sync_bytes);
+        waits_.disk_bytes[kWrite] += std::llround(sync_bytes);
         if (bytes_ == 0) Observe();
       });
       Sync(time + disk.Exponential(1 / syncs_per_second), end);
@@ -212,6 +216,24 @@ TEST(DiskPolicy, NeverMeetsACapThatTheMachineStates) {
     EXPECT_GT(outcome.bytes_per_second, 0.8 * std::min(cap.bytes, 64 * kMiB));
     EXPECT_LT(outcome.sync_p99, 0.003);
   }
+}
+
+TEST(DiskPolicy, TakesWhatTheLogLeavesOfAStatedCapAndSeesNoOtherCap) {
+  for (const double log_share : {0.05, 0.4}) {
+    const DiskCap cap{.bytes = 10 * kMiB};
+    Simulation simulation({.cap = cap, .beats = true, .accident_gap = 0.5}, {.disk = {cap, cap}});
+    simulation.syncs_per_second = log_share * cap.bytes / kSyncBytes;
+    const double share = RunJob(simulation).bytes_per_second / cap.bytes;
+    EXPECT_NEAR(share, 0.93 - log_share, 0.03);
+    EXPECT_FALSE(simulation.operations_are_scarce());
+  }
+}
+
+TEST(DiskPolicy, KnowsWhenOperationsAreScarce) {
+  const DiskCap cap{.bytes = 125 * kMiB, .operations = 600};
+  Simulation simulation({.cap = cap, .beats = true}, {.disk = {cap, cap}});
+  RunJob(simulation, 2);
+  EXPECT_TRUE(simulation.operations_are_scarce());
 }
 
 TEST(DiskPolicy, StallsWithOtherCausesCostAJobLittle) {

@@ -61,6 +61,19 @@ TEST_F(MachineTest, CoresFollowAffinityOnAnyKernel) {
   EXPECT_EQ(Read().threads(), Read().cores);
 }
 
+TEST_F(MachineTest, CountsTheBytesOfTheGroupThatCapsThem) {
+  Write("proc/self/cgroup", "0::/slice/service\n3:blkio:/old\n");
+  Write("sys/fs/cgroup/slice/service/io.stat", Device() + " rbytes=1 wbytes=2\n");
+  Write("sys/fs/cgroup/slice/io.stat", Device() + " rbytes=30 wbytes=40\n");
+  Write("sys/fs/cgroup/slice/io.max", Device() + " rbps=max wbps=70\n");
+  EXPECT_EQ(Read().Moved(kRead), 0);
+  EXPECT_EQ(Read().Moved(kWrite), 40);
+  Write("sys/fs/cgroup/blkio/old/blkio.throttle.read_bps_device", Device() + " 70\n");
+  Write("sys/fs/cgroup/blkio/old/blkio.throttle.io_service_bytes_recursive",
+        Device() + " Read 50\n" + Device() + " Write 60\n");
+  EXPECT_EQ(Read().Moved(kRead), 50);
+}
+
 TEST_F(MachineTest, TheTightestGroupOfVersion2Counts) {
   Write("proc/self/cgroup", "0::/slice/service\n");
   Write("sys/fs/cgroup/slice/service/cpu.max", "max 100000\n");
