@@ -57,7 +57,7 @@ def loop_disk(folder: Path, megabytes: int) -> Iterator[None]:
         (folder / "lost+found").rmdir()
         yield
     finally:
-        run("umount", folder)
+        run("umount", "--lazy", folder)
 
 
 @contextlib.contextmanager

@@ -61,7 +61,7 @@ def main() -> int:
         for disk in disks:
             disk.mkdir()
             subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=700", "tmpfs", disk], check=True)
-            cleanup.callback(subprocess.run, ["umount", str(disk)], check=True)
+            cleanup.callback(subprocess.run, ["umount", "--lazy", str(disk)], check=True)
         # A short log, as on a disk that was always this full.
         layout = Layout(
             root,

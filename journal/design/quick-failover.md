@@ -28,6 +28,26 @@ The dead leader's last appends can arrive after its control connection has close
 The kernel frees a process's memory before it closes its sockets, which took 265 ms for 4 GiB. A sentinel that shares the descriptors could shut them, but would also hold the port and the
 directory's lock for a moment. The sentinel shares the memory instead, so the member's end frees nothing. The price is that `ps` shows the member's command line twice.
 
+## Deleted files
+
+With cold data, a killed leader once paused writes for 795 ms, and its followers began to elect only after 670. To find out why, one member with 8 million invoices and 1 GB of memory was
+killed in a build under 15,000 operations a second, while a script read its threads' kernel stacks. In nine kills of ten, the last thread was in `ext4_free_blocks`, discarding blocks. The member holds deleted tables open
+and shrinks them slowly, so at its end the kernel frees all that are left, among the sockets. After a migration that can be a whole collection, and the process cannot be restarted meanwhile.
+
+| Option | Verdict |
+|---|---|
+| Map a page of each waiting file, so that the sentinel's memory holds it | Built. The file is freed after the sockets, and after the process has ended |
+| Rename files into a trash folder | Rejected on paper: every count of a directory's size, and every removal of a generation, would have to know of it |
+| Give the deleting thread its own table of descriptors | Rejected on paper: the process would still end late, and sanitizers track descriptors by number |
+| The sentinel shares the descriptors, and shuts the sockets down | Rejected on paper, as above. It alone would also cover a thread that waits for the disk |
+
+| From the kill until both of two connections had closed, ms | Median | Range |
+|---|--:|--:|
+| 0.6.1, two series of ten kills | 38 | 7 to 663 |
+| With the mapping, twenty kills | 9 | 5 to 16 |
+
+The machine was busy, and its file system discards freed blocks at once.
+
 ## Reads
 
 One round of confirmation was in flight at a time, so a read across zones waited 1.6 round trips on average. A read that has queued for 2 ms now gets its own round. Within a zone
@@ -35,8 +55,7 @@ rounds end sooner than that, and stay shared.
 
 ## What is left
 
-At 240,000 operations a second, five kills of six paused the load generator's writes for 64 to 87 ms, and one for 564 ms. In that one the killed process itself took 0.6 s to end. The cause is not known.
-A guess is that the kernel freed a job's large deleted files before it reached the sockets.
+A thread that is waiting for the disk when its process is killed keeps every socket open until that wait ends. On a hung disk the election's timer covers that.
 
 A rolling restart that is over in 3 s costs Node.js 505 ms, its least time between checks of a member that it has lost. The leader could put off its stop until a successor has been up for 12 s. That was not built, since
 a container's usual grace is 10 s.

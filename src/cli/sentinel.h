@@ -4,8 +4,8 @@
 // The kernel closes a process's sockets only once its last thread has run to its end, and its
 // memory has been freed. On busy cores a thread in the idle class can wait seconds for the first,
 // and a large cache takes as long for the second. So the sentinel moves the threads to the usual
-// class, and shares the memory until the sockets are closed. It holds no file, socket or lock, and
-// the member works without it.
+// class, and shares the memory until the sockets are closed. It holds no socket or lock, and the
+// member works without it.
 #pragma once
 
 #include <sys/types.h>

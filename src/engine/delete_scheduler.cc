@@ -1,6 +1,7 @@
 #include "engine/delete_scheduler.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -57,7 +58,7 @@ DeleteScheduler::~DeleteScheduler() {
 }
 
 void DeleteScheduler::Remove(const std::string& path, const std::function<void()>& unlink) {
-  const int fd = open(path.c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK);
+  const int fd = open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK);
   unlink();
   if (fd < 0) return;
   const int64_t bytes = lseek(fd, 0, SEEK_END);
@@ -71,7 +72,8 @@ void DeleteScheduler::Remove(const std::string& path, const std::function<void()
   ++waiting_files_;
   waiting_bytes_ += bytes;
   lock.unlock();
-  thread_.Post([this, fd, bytes] { Shrink(fd, bytes); });
+  void* const hold = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, fd, 0);
+  thread_.Post([this, fd, hold, bytes] { Shrink(fd, hold, bytes); });
 }
 
 void DeleteScheduler::Wrote(int64_t bytes) {
@@ -85,7 +87,7 @@ int64_t DeleteScheduler::waiting_bytes() const {
   return waiting_bytes_;
 }
 
-void DeleteScheduler::Shrink(int fd, int64_t bytes) {
+void DeleteScheduler::Shrink(int fd, void* hold, int64_t bytes) {
   const bool alone = IsOursAlone(fd);
   while (alone && bytes > 0 && AwaitStep(fd)) {
     const Clock::time_point began = Clock::now();
@@ -95,6 +97,7 @@ void DeleteScheduler::Shrink(int fd, int64_t bytes) {
     if (Freed(std::exchange(bytes, kept) - kept)) continue;
     std::this_thread::sleep_for(std::min(kLongestRest, took * kRestPerStep));
   }
+  if (hold != MAP_FAILED) munmap(hold, 1);
   close(fd);
   Freed(bytes);
   const std::lock_guard lock(mutex_);

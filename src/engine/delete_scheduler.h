@@ -5,6 +5,10 @@
 // those pages back to its host, and lose its network meanwhile. Pages that are used again at once
 // cost nothing, so files shrink as fast as others grow, and beyond that only slowly.
 //
+// A file that waits is also mapped, though never read. If only its descriptor held it, the kernel
+// would free it among a killed member's sockets, and they would close that much later. The memory,
+// and so the file, outlasts them (cli/sentinel.h).
+//
 // Invariant: a file shrinks only once it has no name and nobody else has it open. While any waits,
 // writing takes no more of the disk.
 #pragma once
@@ -36,7 +40,7 @@ class DeleteScheduler {
   int64_t waiting_bytes() const;
 
  private:
-  void Shrink(int fd, int64_t bytes);
+  void Shrink(int fd, void* hold, int64_t bytes);
   bool AwaitStep(int fd);
   bool Freed(int64_t bytes);
   bool Crowded() const;  // The caller holds the lock.

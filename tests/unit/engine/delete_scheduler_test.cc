@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "support/temp_dir.h"
@@ -34,6 +35,12 @@ class DeleteSchedulerTest : public testing::Test {
     });
   }
 
+  bool IsMapped() const {
+    std::ostringstream maps;
+    maps << std::ifstream("/proc/self/maps").rdbuf();
+    return maps.str().find(fs::canonical(dir_.path()).string()) != std::string::npos;
+  }
+
   test::TempDir dir_;
   const fs::path path_ = dir_.path() / "table";
 };
@@ -42,6 +49,14 @@ TEST_F(DeleteSchedulerTest, LetsGoOfTheFile) {
   Remove();
   Remove();
   EXPECT_FALSE(IsOpen());
+  EXPECT_FALSE(IsMapped());
+}
+
+TEST_F(DeleteSchedulerTest, AFileThatWaitsIsHeldByTheMemoryWhichOutlastsTheSockets) {
+  if (fs::space(dir_.path()).available < uint64_t{4} << 30) GTEST_SKIP() << "nothing would wait";
+  DeleteScheduler deleter(/*least_bytes_per_second=*/0);
+  deleter.Remove(path_, [&] { fs::remove(path_); });
+  EXPECT_TRUE(IsMapped());
 }
 
 TEST_F(DeleteSchedulerTest, FreesAsMuchAsIsWrittenAndInTimeTheRest) {
