@@ -64,6 +64,18 @@ class FamilyLookupTest : public testing::TestWithParam<Room> {
     return db_->Get(options, KeyOf(number), &value).ok() ? std::optional(value) : std::nullopt;
   }
 
+  void UseForMayHold() {
+    lookup_.emplace(*db_, db_->DefaultColumnFamily(), pinner_, memory_,
+                    FamilyLookup::Use::kMayHold);
+  }
+
+  // Any of the ten keys that differ from this one in at most the last digit.
+  bool MayHold(uint64_t number, bool tables_admit) const {
+    const std::string key = KeyOf(number);
+    return lookup_->MayHold(key.substr(0, key.size() - 1),
+                            [&](const rocksdb::TableProperties&) { return tables_admit; });
+  }
+
   const test::TempDir directory_;
   const std::shared_ptr<rocksdb::Cache> cache_ = NewBlockCache(GetParam().cache_bytes);
   rocksdb::Options options_{
@@ -112,6 +124,45 @@ TEST_P(FamilyLookupTest, AgreesWithRocksDbAtEverySnapshot) {
   for (int key = 0; GetParam().files != 0 && key < kKeys; ++key) {
     ASSERT_EQ(Find(key), AskRocksDb(key, nullptr)) << key;
   }
+}
+
+TEST_P(FamilyLookupTest, MayHoldEveryKeyWhereverItHasMoved) {
+  UseForMayHold();
+  std::mt19937 random(5);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::vector<uint64_t> keys;
+  for (int round = 0; round < 14; ++round) {
+    for (int i = 0; i < 200; ++i) Put(keys.emplace_back(random() % 1'000'000), "");
+    if (round % 2 == 1) Flush();
+    if (round % 6 == 5) Compact();
+    if (round % 3 != 0) lookup_->Refresh();
+    for (const uint64_t key : keys) ASSERT_TRUE(MayHold(key, true)) << key << " in " << round;
+  }
+}
+
+TEST_P(FamilyLookupTest, MayHoldNothingThatMemtablesBoundsAndPropertiesRuleOut) {
+  UseForMayHold();
+  Put(15, "");
+  Put(35, "");
+  EXPECT_TRUE(MayHold(10, false));
+  EXPECT_FALSE(MayHold(20, true));
+  Flush();
+  lookup_->Refresh();
+  EXPECT_TRUE(MayHold(20, true));
+  EXPECT_FALSE(MayHold(20, false));
+  EXPECT_FALSE(MayHold(0, true));
+  EXPECT_FALSE(MayHold(40, true));
+}
+
+TEST_P(FamilyLookupTest, ATableMayHoldAnythingUntilItsPropertiesAreKnown) {
+  Put(15, "");
+  Put(35, "");
+  Flush();
+  UseForMayHold();
+  EXPECT_TRUE(MayHold(20, false));
+  Put(55, "");
+  Flush();
+  lookup_->Refresh();
+  EXPECT_FALSE(MayHold(20, false));
 }
 
 TEST_P(FamilyLookupTest, AnEarlierSnapshotDoesNotSeeAnIngestedTable) {
