@@ -1,5 +1,5 @@
 // Keeps a busy member's requests from waiting for a core. Each network thread gets one of its own,
-// chores stay off those, and flushes and compactions run in the idle class.
+// apply and chores stay off those, and flushes and compactions run in the idle class.
 //
 // It does that only while the member keeps its cores busy and nothing else does. So it needs no
 // setting, and members that share cores are left to the kernel.

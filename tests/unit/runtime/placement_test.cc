@@ -45,8 +45,8 @@ TEST(Placement, GivesEachNetworkThreadACoreAndTakesItBack) {
   const std::set<int> all = OwnCores();
   if (all.size() < 3) GTEST_SKIP() << "it needs three cores";
   Pool first("network", 1, kLinger), second("network", 1, kLinger);
-  Pool chore("page-warmer", 1, kLinger), other("apply", 1, kLinger);
-  for (Pool* thread : {&first, &second, &chore, &other}) Ask(*thread);
+  Pool chore("page-warmer", 1, kLinger), apply("apply", 1, kLinger), other("log", 1, kLinger);
+  for (Pool* thread : {&first, &second, &chore, &apply, &other}) Ask(*thread);
 
   PlaceThreads(true);
   EXPECT_EQ(Ask(first).size(), 1);
@@ -54,6 +54,7 @@ TEST(Placement, GivesEachNetworkThreadACoreAndTakesItBack) {
   std::multiset<int> given;
   for (Pool* thread : {&first, &second, &chore}) given.merge(Ask(*thread));
   EXPECT_TRUE(std::ranges::equal(given, all));
+  EXPECT_EQ(Ask(apply), Ask(chore));
   EXPECT_EQ(Ask(other), all);
   EXPECT_EQ(OwnCores(), all);
   const auto of_a_new_thread = [] {
@@ -65,7 +66,7 @@ TEST(Placement, GivesEachNetworkThreadACoreAndTakesItBack) {
   EXPECT_EQ(Ask(first, counted), counted());
 
   PlaceThreads(false);
-  for (Pool* thread : {&first, &second, &chore, &other}) EXPECT_EQ(Ask(*thread), all);
+  for (Pool* thread : {&first, &second, &chore, &apply, &other}) EXPECT_EQ(Ask(*thread), all);
 }
 
 TEST(Placement, PinsNothingIfNoCoreWouldBeLeft) {
