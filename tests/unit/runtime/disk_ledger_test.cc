@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "support/temp_dir.h"
 
 namespace underway::runtime {
@@ -58,6 +60,28 @@ TEST_F(DiskLedgerTest, ATableThatIsFlushedOnAFullDiskCanBeRewritten) {
   unused_ -= 40 * kMiB;
   ledger_.SetNeed(Claim::kFlushes, 0);
   EXPECT_GT(ledger_.Room(Claim::kCompactions), 40 * kMiB);
+}
+
+TEST_F(DiskLedgerTest, OnARoomyDiskApplyNeedNotGrowTheReserve) {
+  unused_ = 10'000 * kMiB;
+  ledger_.SetNeed(Claim::kFlushes, 16 * kMiB);
+  ledger_.Replenish();
+  const uint64_t ahead = Reserved();
+  ledger_.SetNeed(Claim::kFlushes, 22 * kMiB);
+  ledger_.Grow();
+  EXPECT_EQ(Reserved(), ahead);
+  ledger_.SetNeed(Claim::kFlushes, 30 * kMiB);  // A burst still does not outrun it.
+  ledger_.Grow();
+  Fill();
+  EXPECT_GT(ledger_.Room(Claim::kCompactions), 30 * kMiB);
+}
+
+TEST_F(DiskLedgerTest, FillsTheHolesOfASparseReserve) {
+  std::ofstream(file_) << std::string(kMiB, 'x');
+  fs::resize_file(file_, 4 * kMiB);
+  std::fstream(file_).seekp(4 * kMiB) << std::string(kMiB, 'x');
+  DiskLedger([] { return 1000 * kMiB; }, file_).Replenish();
+  EXPECT_EQ(DiskLedger([] { return 0; }, file_).Room(Claim::kFlushes), Reserved());
 }
 
 TEST_F(DiskLedgerTest, TheLogCannotDrawWhatFlushesNeed) {
