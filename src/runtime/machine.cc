@@ -10,6 +10,7 @@
 #include <cmath>
 #include <fstream>
 #include <optional>
+#include <span>
 #include <sstream>
 #include <string>
 #include <thread>
@@ -95,10 +96,20 @@ void LowerToCap(double& value, const fs::path& group, const std::string& disk, D
   value = std::min({value, cap.value_or(kUnlimited), old_cap.value_or(kUnlimited)});
 }
 
-void LowerToLimit(Memory& memory, const fs::path& limit_file, const std::string& used_field) {
+// The fields of memory.stat that count against a group's limit, and that the kernel cannot drop.
+// The first is always there. Files in memory, such as tmpfs, are `shmem`.
+constexpr std::array kHeldFields = {"anon",       "shmem",  "sock",    "kernel_stack",
+                                    "pagetables", "percpu", "vmalloc", "slab_unreclaimable"};
+constexpr std::array kOldHeldFields = {"total_rss", "total_shmem"};
+
+void LowerToLimit(Memory& memory, const fs::path& limit_file, std::span<const char* const> held) {
   uint64_t limit = 0;
   if (!(std::ifstream(limit_file) >> limit)) return;
-  const auto used = Field(limit_file.parent_path() / "memory.stat", used_field);
+  const fs::path stat = limit_file.parent_path() / "memory.stat";
+  auto used = Field(stat, held.front());
+  for (const char* field : held.subspan(1)) {
+    if (used) *used += Field(stat, field).value_or(0);
+  }
   const uint64_t left = used ? limit - std::min(limit, static_cast<uint64_t>(*used)) : 0;
   memory.total_bytes = std::min(memory.total_bytes, limit);
   memory.available_bytes = std::min(memory.available_bytes, left);
@@ -143,10 +154,9 @@ Memory Memory::Read(const fs::path& root) {
   Memory memory{static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)),
                 static_cast<uint64_t>(available_kib) << 10};
   for (const fs::path& group : Groups(root, "memory")) {
-    LowerToLimit(memory, group / "memory.max", "anon");
-    LowerToLimit(memory, group / "memory.high",
-                 "anon");  // Past it, the kernel throttles the group.
-    LowerToLimit(memory, group / "memory.limit_in_bytes", "total_rss");
+    LowerToLimit(memory, group / "memory.max", kHeldFields);
+    LowerToLimit(memory, group / "memory.high", kHeldFields);  // Past it, the group is throttled.
+    LowerToLimit(memory, group / "memory.limit_in_bytes", kOldHeldFields);
   }
   return memory;
 }

@@ -126,5 +126,19 @@ TEST_F(MachineTest, MemoryIsTheLeastOfTheMachineAndItsGroups) {
   EXPECT_EQ(read().available_bytes, 3000);
 }
 
+TEST_F(MachineTest, FilesInMemorySocketsAndTheKernelTakeAGroupsMemory) {
+  Write("proc/meminfo", "MemAvailable:  50 kB\n");
+  Write("proc/self/cgroup", "4:memory:/old\n0::/new\n");
+  Write("sys/fs/cgroup/new/memory.max", "9000\n");
+  Write("sys/fs/cgroup/new/memory.stat",
+        "anon 2000\nfile 6000\npagetables 30\nsock 200\nshmem 1000\nslab_reclaimable 500\n"
+        "slab_unreclaimable 4\n");
+  EXPECT_EQ(Memory::Read(root_.path()).available_bytes, 9000 - 3234);
+
+  Write("sys/fs/cgroup/memory/old/memory.limit_in_bytes", "5000\n");
+  Write("sys/fs/cgroup/memory/old/memory.stat", "total_rss 2000\ntotal_shmem 2500\n");
+  EXPECT_EQ(Memory::Read(root_.path()).available_bytes, 500);
+}
+
 }  // namespace
 }  // namespace underway::runtime
