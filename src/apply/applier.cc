@@ -18,6 +18,7 @@
 #include "base/set_time.h"
 #include "catalog/change.h"
 #include "effect/entry.h"
+#include "runtime/scheduler.h"
 #include "store/indexes/finished_indexes.h"
 
 namespace underway::apply {

@@ -13,7 +13,7 @@
 
 #include "base/pool.h"
 #include "engine/compaction_picker.h"
-#include "runtime/scheduler.h"
+#include "runtime/resources.h"
 
 namespace underway::engine {
 

@@ -8,7 +8,7 @@
 #include <cstdint>
 #include <memory>
 
-#include "runtime/scheduler.h"
+#include "runtime/resources.h"
 
 namespace underway::engine {
 

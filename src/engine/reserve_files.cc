@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "engine/compaction_room.h"
+#include "runtime/disk_ledger.h"
 
 namespace underway::engine {
 namespace {

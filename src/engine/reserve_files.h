@@ -6,7 +6,7 @@
 
 #include <memory>
 
-#include "runtime/disk_ledger.h"
+#include "runtime/disk_claims.h"
 
 namespace underway::engine {
 

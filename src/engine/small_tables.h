@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "base/pool.h"
-#include "runtime/scheduler.h"
+#include "runtime/resources.h"
 
 namespace underway::engine {
 

@@ -21,7 +21,7 @@
 #include <string>
 
 #include "base/types.h"
-#include "runtime/disk_ledger.h"
+#include "runtime/disk_claims.h"
 
 namespace underway::engine {
 

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "job/build.h"
+#include "runtime/scheduler.h"
 #include "store/documents/cached_documents.h"
 
 namespace underway::job {

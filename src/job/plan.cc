@@ -6,6 +6,7 @@
 
 #include "index/keys.h"
 #include "job/checkpoint.h"
+#include "runtime/disk_ledger.h"
 
 namespace underway::job {
 namespace {
@@ -593,6 +594,15 @@ std::vector<store::Target> UnfinishedTargets(const catalog::Collection& definiti
            (!migration && definition.FindIndex(target.index)->job != work.job);
   });
   return targets;
+}
+
+DiskRoom DiskRoom::Of(const runtime::DiskLedger& ledger) {
+  return {.bytes = ledger.RoomAtBest(runtime::Claim::kJobs),
+          .before_switch_bytes = ledger.RoomBeforeSwitch(/*at_best=*/true),
+          .in_place_bytes = ledger.RoomInPlace(/*at_best=*/true),
+          .keeps_begun = ledger.RoomAtBest(runtime::Claim::kBegunJobs) > 0 || ledger.spares_jobs(),
+          .compaction_bytes = ledger.need(runtime::Claim::kCompactions),
+          .write_bytes = ledger.RoomAtBest(runtime::Claim::kWrites)};
 }
 
 }  // namespace underway::job

@@ -18,7 +18,7 @@
 #include "coordinator/report.h"
 #include "job/migration/copy_size.h"
 #include "job/options.h"
-#include "runtime/disk_ledger.h"
+#include "runtime/disk_claims.h"
 #include "store/snapshot.h"
 
 namespace underway::job {
@@ -73,15 +73,7 @@ inline coordinator::Turns EveryTurn(const catalog::Catalog& /*catalog*/,
 
 // What the ledger allows jobs.
 struct DiskRoom {
-  static DiskRoom Of(const runtime::DiskLedger& ledger) {
-    return {
-        .bytes = ledger.RoomAtBest(runtime::Claim::kJobs),
-        .before_switch_bytes = ledger.RoomBeforeSwitch(/*at_best=*/true),
-        .in_place_bytes = ledger.RoomInPlace(/*at_best=*/true),
-        .keeps_begun = ledger.RoomAtBest(runtime::Claim::kBegunJobs) > 0 || ledger.spares_jobs(),
-        .compaction_bytes = ledger.need(runtime::Claim::kCompactions),
-        .write_bytes = ledger.RoomAtBest(runtime::Claim::kWrites)};
-  }
+  static DiskRoom Of(const runtime::DiskLedger& ledger);
 
   uint64_t bytes = uint64_t{1} << 50;
   uint64_t before_switch_bytes = 0;

@@ -11,6 +11,7 @@
 #include "job/checkpoint.h"
 #include "job/dry_run.h"
 #include "job/migration/replay.h"
+#include "runtime/disk_ledger.h"
 #include "store/indexes/finished_indexes.h"
 
 namespace underway::job {

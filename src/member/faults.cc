@@ -16,6 +16,7 @@
 #include "log/scan.h"
 #include "member/directory_lock.h"
 #include "replica/directory.h"
+#include "runtime/scheduler.h"
 
 namespace underway::member {
 namespace {

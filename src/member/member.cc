@@ -16,6 +16,7 @@
 #include "raft/config.h"
 #include "replica/directory.h"
 #include "replica/recovery.h"
+#include "runtime/scheduler.h"
 #include "tls/address.h"
 #include "tls/config.h"
 #include "write/writer.h"

@@ -9,6 +9,7 @@
 #include "apply/applier.h"
 #include "member/cache_warmer.h"
 #include "replica/state_machine.h"
+#include "runtime/disk_ledger.h"
 #include "store/files/check.h"
 
 namespace underway::member {

@@ -14,6 +14,7 @@
 #include "base/coding.h"
 #include "base/error.h"
 #include "base/operation.h"
+#include "runtime/disk_ledger.h"
 
 namespace underway::query {
 namespace {

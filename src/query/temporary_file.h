@@ -9,7 +9,7 @@
 #include <string>
 #include <string_view>
 
-#include "runtime/disk_ledger.h"
+#include "runtime/disk_claims.h"
 
 namespace underway::query {
 

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/pool.h"
+#include "runtime/disk_ledger.h"
 #include "runtime/time_slice.h"
 
 namespace underway::replica {

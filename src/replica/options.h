@@ -8,7 +8,7 @@
 
 #include "base/set_version.h"
 #include "base/types.h"
-#include "runtime/disk_ledger.h"
+#include "runtime/disk_claims.h"
 #include "tls/config.h"
 
 namespace underway::runtime {

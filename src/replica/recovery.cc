@@ -12,6 +12,7 @@
 #include "replica/log_reserve.h"
 #include "replica/old_notes.h"
 #include "replica/recovery_plan.h"
+#include "runtime/disk_ledger.h"
 
 namespace underway::replica {
 namespace {

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "base/metrics.h"
 #include "replica/history_compressor.h"
+#include "runtime/disk_ledger.h"
 
 namespace underway::replica {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "base/committed.h"
 #include "base/recent_stamps.h"
-#include "runtime/disk_ledger.h"
+#include "runtime/disk_claims.h"
 
 namespace underway::replica {
 

@@ -7,20 +7,10 @@
 #include <array>
 
 #include "runtime/machine.h"
+#include "runtime/priority.h"
 #include "runtime/token_bucket.h"
 
 namespace underway::runtime {
-
-// Of background work. Requests, with the log and apply, come before all of it.
-enum class Priority {
-  kUrgentUpkeep,  // It has fallen behind, and writes will soon wait for it.
-  kFlush,         // Jobs may wait for it.
-  kJob,
-  kUpkeep,
-};
-
-inline constexpr std::array kPriorities = {Priority::kUrgentUpkeep, Priority::kFlush,
-                                           Priority::kJob, Priority::kUpkeep};
 
 class CoreBudget {
  public:

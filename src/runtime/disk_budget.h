@@ -21,20 +21,6 @@
 
 namespace underway::runtime {
 
-// What background work usually moves at a time. A request waits little behind it, and a disk that
-// counts operations still moves many bytes.
-inline constexpr size_t kTransferBytes = 256 << 10;
-
-// A file's last bytes, its metadata and the disk's cache.
-inline constexpr double kOperationsPerSync = 3;
-// A new file's sync, its directory's, and the blocks that record where it lies.
-inline constexpr double kOperationsPerFile = 3 * kOperationsPerSync;
-
-struct DiskUse {
-  double bytes = 0;
-  double operations = 0;
-};
-
 class DiskBudget {
  public:
   // What the machine states.

@@ -15,7 +15,7 @@
 #include <optional>
 
 #include "runtime/arrears.h"
-#include "runtime/core_budget.h"
+#include "runtime/priority.h"
 #include "runtime/timer.h"
 
 namespace underway::runtime {

@@ -5,14 +5,11 @@
 #include <array>
 #include <cstdint>
 #include <filesystem>
-#include <limits>
 #include <string>
 
+#include "runtime/resources.h"
+
 namespace underway::runtime {
-
-inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
-
-enum Direction { kRead, kWrite };
 
 // In a second.
 struct DiskCap {

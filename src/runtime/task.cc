@@ -23,6 +23,7 @@ constexpr double kJobSliceShare = 0.1;
 constexpr double kUpkeepSliceShare = 0.5;
 constexpr auto kLongestSleep = 20ms;  // A cancellation is noticed this soon.
 constexpr auto kCachedRead = 20us;    // A read that is quicker did not go to the disk.
+constexpr auto kSettleInterval = 100ms;
 constexpr double kBlockBytes = 512;
 
 thread_local Task* current = nullptr;
@@ -33,6 +34,22 @@ rusage ThreadUsage() {
   return usage;
 }
 
+// The thread's total, or zero if the kernel does not say.
+Clock::duration WaitedForCore() {
+  struct File {
+    ~File() {
+      if (number >= 0) close(number);
+    }
+    int number = open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC);
+  };
+  thread_local const File file;
+  std::array<char, 64> text{};  // The nanoseconds on a core, a space, and those waiting for one.
+  if (pread(file.number, text.data(), text.size() - 1, 0) <= 0) return {};
+  int64_t total = 0;
+  std::from_chars(std::find(text.begin(), text.end() - 1, ' ') + 1, text.end(), total);
+  return std::chrono::nanoseconds(total);
+}
+
 }  // namespace
 
 Task::Task(Scheduler& scheduler, Priority priority, Options options)
@@ -41,14 +58,17 @@ Task::Task(Scheduler& scheduler, Priority priority, Options options)
   current = this;
   used_ = ProcessorTime(CLOCK_THREAD_CPUTIME_ID);
   blocks_read_ = ThreadUsage().ru_inblock;
+  core_wait_ = WaitedForCore();
+  settled_ = {Clock::now(), used_, core_wait_};
   scheduler_.ChargeCore(priority_, {});
   EnterIdleClass();
 }
 
 Task::~Task() {
   LeaveIdleClass();
-  if (current == this) current = nullptr;
-  if (schedule_file_ >= 0) close(schedule_file_);
+  if (current != this) return;
+  current = nullptr;
+  Settle(Clock::now());
 }
 
 Task* Task::Current() { return current; }
@@ -87,7 +107,7 @@ void Task::EndSlice(Clock::time_point now) {
   if (lifts_ && !repaying && std::exchange(*lifts_, lifts) != lifts) idle.Return(priority_);
   // On full cores an offer is always taken, which would keep overdue work below its floor.
   if (until > now) {
-    SleepUntil(until);
+    SleepUntil(until, Activity::kHeldForCores);
   } else if (!repaying &&
              (lifts_ || priority_ != Priority::kFlush || !scheduler_.hurried(priority_))) {
     sched_yield();
@@ -97,6 +117,7 @@ void Task::EndSlice(Clock::time_point now) {
   const auto earned =
       std::chrono::duration_cast<Clock::duration>(share * (back - std::max(now, until)));
   slice_ends_ = back + std::max<Clock::duration>(kSlice, earned);
+  if (back - settled_.at >= kSettleInterval) Settle(back);
 }
 
 uint64_t Task::Transfer(Direction direction, DiskUse written, const std::function<void()>& io) {
@@ -112,28 +133,44 @@ uint64_t Task::Transfer(Direction direction, DiskUse written, const std::functio
   }
   // On busy cores a thread waits far longer for one of them than for the disk.
   const bool slept = std::exchange(sleeps_, usage.ru_nvcsw) != usage.ru_nvcsw;
-  const Clock::duration waited = slept ? elapsed - WaitedForCore() : 0s;
-  SleepUntil(std::min(scheduler_.ChargeDisk(priority_, direction, use, waited), options_.overdue));
+  Clock::duration waited{};
+  if (slept) {
+    const Clock::duration before = std::exchange(core_wait_, WaitedForCore());
+    waited = elapsed - (core_wait_ - before);
+    unsettled_[Activity::kOnDisk] += elapsed;
+  }
+  unsettled_.bytes[direction] += static_cast<uint64_t>(use.bytes);
+  SleepUntil(std::min(scheduler_.ChargeDisk(priority_, direction, use, waited), options_.overdue),
+             direction == kRead ? Activity::kHeldByReadCap : Activity::kHeldByWriteCap);
+  if (current == this && began - settled_.at >= kSettleInterval) Settle(Clock::now());
   return static_cast<uint64_t>(use.bytes);
 }
 
-// Since the last call, or zero if the kernel does not say.
-Clock::duration Task::WaitedForCore() {
-  if (schedule_file_ < 0)
-    schedule_file_ = open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC);
-  std::array<char, 64> text{};  // The nanoseconds on a core, a space, and those waiting for one.
-  if (pread(schedule_file_, text.data(), text.size() - 1, 0) <= 0) return {};
-  int64_t total = 0;
-  std::from_chars(std::find(text.begin(), text.end() - 1, ' ') + 1, text.end(), total);
-  return std::chrono::nanoseconds(total) -
-         std::exchange(core_wait_, std::chrono::nanoseconds(total));
+void Task::SleepUntil(Deadline until, Activity reason) {
+  for (Clock::time_point now = Clock::now(); now < until && !cancelled(); now = Clock::now()) {
+    const auto length = std::min<Clock::duration>(until - now, kLongestSleep);
+    std::this_thread::sleep_for(length);
+    unsettled_[reason] += length;
+  }
 }
 
-void Task::SleepUntil(Deadline until) const {
-  for (Clock::time_point now = Clock::now(); now < until; now = Clock::now()) {
-    if (options_.cancelled && options_.cancelled()) return;
-    std::this_thread::sleep_for(std::min<Clock::duration>(until - now, kLongestSleep));
+// The kernel knows for how long the thread ran and waited to run. Sleeps and transfers, which are
+// timed with some of both, share the rest.
+void Task::Settle(Clock::time_point now) {
+  const Settled before =
+      std::exchange(settled_, {now, ProcessorTime(CLOCK_THREAD_CPUTIME_ID), WaitedForCore()});
+  Usage usage = std::exchange(unsettled_, {});
+  usage[Activity::kComputing] = settled_.used - before.used;
+  usage[Activity::kWaitingForCore] = settled_.core_wait - before.core_wait;
+  usage[Activity::kOther] = Seconds::max();
+  Seconds left = now - before.at;
+  using enum Activity;
+  for (const Activity activity : {kComputing, kWaitingForCore, kHeldForCores, kHeldByReadCap,
+                                  kHeldByWriteCap, kHeldBySyncs, kOnDisk, kOther}) {
+    left -= usage[activity] = std::min(usage[activity], left);
   }
+  AccountOf(priority_).Add(usage);
+  if (options_.account != nullptr) options_.account->Add(usage);
 }
 
 }  // namespace underway::runtime

@@ -8,6 +8,7 @@
 #include <functional>
 #include <optional>
 
+#include "runtime/account.h"
 #include "runtime/scheduler.h"
 
 namespace underway::runtime {
@@ -23,6 +24,8 @@ class Task {
     Deadline overdue = Deadline::max();
     // It may lose its core for long at any moment, not only where it yields. See idle_class.h.
     bool idles = false;
+    // It adds its time and bytes there, about ten times a second and when it ends.
+    Account* account = nullptr;
   };
 
   // Inside another Task it does nothing.
@@ -65,8 +68,8 @@ class Task {
   void EnterIdleClass();
   void LeaveIdleClass();
   void EndSlice(Clock::time_point now);
-  Clock::duration WaitedForCore();
-  void SleepUntil(Deadline until) const;
+  void SleepUntil(Deadline until, Activity reason);
+  void Settle(Clock::time_point now);
 
   Scheduler& scheduler_;
   const Priority priority_;
@@ -76,8 +79,16 @@ class Task {
   Seconds used_{};
   int64_t blocks_read_ = 0;
   int64_t sleeps_ = 0;
-  int schedule_file_ = -1;  // The kernel's account of the thread, once it is needed.
-  Clock::duration core_wait_{};
+  Clock::duration core_wait_{};  // The thread's, at the last transfer that slept.
+
+  // The thread's totals when it last added to the accounts, and what it has measured since.
+  struct Settled {
+    Clock::time_point at;
+    Seconds used{};
+    Clock::duration core_wait{};
+  };
+  Settled settled_;
+  Usage unsettled_;
 };
 
 // Ends the calling thread's slice if it is due. Call it about every 30 microseconds of work, with

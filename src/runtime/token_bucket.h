@@ -6,10 +6,9 @@
 #include <chrono>
 
 #include "base/types.h"
+#include "runtime/resources.h"
 
 namespace underway::runtime {
-
-using Seconds = std::chrono::duration<double>;
 
 class TokenBucket {
  public:

@@ -19,8 +19,8 @@
 #include "base/error.h"
 #include "base/types.h"
 #include "engine/files.h"
-#include "runtime/disk_ledger.h"
-#include "runtime/scheduler.h"
+#include "runtime/disk_claims.h"
+#include "runtime/resources.h"
 #include "store/columns/options.h"
 #include "store/files/table_writer.h"
 #include "store/snapshot.h"
@@ -34,7 +34,7 @@ struct Options {
   std::filesystem::path directory;  // The store's alone. Created if missing.
   uint64_t cache_bytes = 0;         // 0: by the machine's memory. Memtables follow it.
   int threads = 0;                  // For flushes and compactions. 0: by the number of cores.
-  std::shared_ptr<runtime::Scheduler> scheduler = std::make_shared<runtime::Scheduler>();
+  std::shared_ptr<runtime::Scheduler> scheduler = runtime::MakeScheduler();
   rocksdb::Env* env = nullptr;                                    // Tests put their faults here.
   Clock::duration settle_pause = std::chrono::microseconds(300);  // Before each slice of a layer.
   bool fills_small_collections =

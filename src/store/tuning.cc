@@ -6,6 +6,8 @@
 #include "engine/cache_keeper.h"
 #include "engine/paced_files.h"
 #include "engine/table_memory.h"
+#include "runtime/disk_ledger.h"
+#include "runtime/scheduler.h"
 #include "store/columns/collector.h"
 #include "store/store.h"
 

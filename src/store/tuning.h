@@ -8,8 +8,8 @@
 #include "base/error.h"
 #include "engine/options.h"
 #include "engine/partitioner.h"
-#include "runtime/disk_ledger.h"
-#include "runtime/scheduler.h"
+#include "runtime/disk_claims.h"
+#include "runtime/resources.h"
 #include "store/columns/options.h"
 #include "store/layout.h"
 

@@ -7,6 +7,7 @@
 
 #include "base/pool.h"
 #include "bson/key.h"
+#include "runtime/disk_ledger.h"
 
 namespace underway::crash {
 namespace {

@@ -191,7 +191,7 @@ class Model {
     options.disableWAL = true;
     return options;
   }();
-  const std::shared_ptr<runtime::Scheduler> scheduler_ = std::make_shared<runtime::Scheduler>();
+  const std::shared_ptr<runtime::Scheduler> scheduler_ = runtime::MakeScheduler();
   bench::Random random_{1, 1};
   test::TempDir dir_;
   std::unique_ptr<rocksdb::DB> db_;

@@ -7,6 +7,7 @@
 #include "job/drain.h"
 #include "job/migration/in_place.h"
 #include "job/scan.h"
+#include "runtime/disk_ledger.h"
 #include "store/batch.h"
 #include "store/documents/deferred.h"
 

@@ -4,6 +4,7 @@
 
 #include "apply/pins.h"
 #include "base/set_version.h"
+#include "runtime/disk_ledger.h"
 #include "store/store.h"
 
 namespace underway::job {

@@ -11,6 +11,7 @@
 #include "base/logging.h"
 #include "replica/copy/transfer.h"
 #include "replica/recovery.h"
+#include "runtime/disk_ledger.h"
 
 namespace underway::replica {
 namespace {

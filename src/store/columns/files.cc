@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "runtime/disk_ledger.h"
 #include "store/rocks.h"
 
 namespace underway::store {

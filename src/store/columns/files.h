@@ -16,7 +16,7 @@
 #include "base/error.h"
 #include "column/file.h"
 #include "engine/files.h"
-#include "runtime/disk_ledger.h"
+#include "runtime/disk_claims.h"
 #include "store/columns/options.h"
 
 namespace underway::store {

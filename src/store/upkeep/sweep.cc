@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/disk_ledger.h"
 #include "store/database.h"
 #include "store/files/durable_snapshot.h"
 #include "store/store.h"

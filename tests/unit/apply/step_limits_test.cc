@@ -9,6 +9,7 @@
 #include "bson/builder.h"
 #include "bson/json.h"
 #include "collation/spec.h"
+#include "runtime/disk_ledger.h"
 #include "store/indexes/entry_tally.h"
 #include "store/indexes/leftovers.h"
 #include "support/applied_store.h"

@@ -24,7 +24,7 @@ TEST(CompactorTest, KeepsEveryNewestVersionBesideFlushesAndOtherCompactions) {
   rocksdb::Options options(
       DatabaseOptions(*rocksdb::Env::Default(), 1, 2),
       FamilyOptions({.block_bytes = 4096, .point_reads = true, .scattered_updates = true},
-                    NewBlockCache(1 << 20), 1 << 20, std::make_shared<runtime::Scheduler>()));
+                    NewBlockCache(1 << 20), 1 << 20, runtime::MakeScheduler()));
   options.create_if_missing = true;
   options.compression = rocksdb::kNoCompression;
   options.target_file_size_base = 128 << 10;
@@ -73,7 +73,7 @@ TEST(CompactorTest, KeepsEveryNewestVersionBesideFlushesAndOtherCompactions) {
 
 TEST(CompactorTest, APileKeepsItsPlaceAmongTheFlushes) {
   const test::TempDir directory;
-  const auto scheduler = std::make_shared<runtime::Scheduler>();
+  const auto scheduler = runtime::MakeScheduler();
   rocksdb::Options options(DatabaseOptions(*rocksdb::Env::Default(), 1, 2),
                            FamilyOptions({.block_bytes = 4096, .scattered_updates = true},
                                          NewBlockCache(1 << 20), 1 << 20, scheduler));

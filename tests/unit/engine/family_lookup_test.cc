@@ -82,7 +82,7 @@ class FamilyLookupTest : public testing::TestWithParam<Room> {
       DatabaseOptions(LocalEnv(), 1, 1),
       FamilyOptions(
           {.block_bytes = 256, .point_reads = true, .whole_filters = true, .own_lookups = true},
-          cache_, 1 << 20, std::make_shared<runtime::Scheduler>())};
+          cache_, 1 << 20, runtime::MakeScheduler())};
   rocksdb::WriteOptions unlogged_;
   std::unique_ptr<rocksdb::DB> db_;
   FamilyPinner pinner_;

@@ -51,7 +51,7 @@ class LongKeysTest : public testing::TestWithParam<bool> {
 
   const test::TempDir dir_;
   const std::shared_ptr<rocksdb::Cache> cache_ = NewBlockCache(2 * kMiB);
-  const std::shared_ptr<runtime::Scheduler> scheduler_ = std::make_shared<runtime::Scheduler>();
+  const std::shared_ptr<runtime::Scheduler> scheduler_ = runtime::MakeScheduler();
   std::unique_ptr<rocksdb::DB> db_;
 };
 

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/coding.h"
 #include "engine/compactor.h"
+#include "runtime/scheduler.h"
 #include "support/temp_dir.h"
 
 namespace underway::engine {

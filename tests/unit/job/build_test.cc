@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "bson/json.h"
+#include "runtime/scheduler.h"
 #include "unit/job/fixture.h"
 
 namespace underway::job {

@@ -12,6 +12,7 @@
 
 #include "bson/builder.h"
 #include "job/build.h"
+#include "runtime/disk_ledger.h"
 #include "support/applied_store.h"
 #include "support/temp_dir.h"
 

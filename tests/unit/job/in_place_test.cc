@@ -8,6 +8,7 @@
 #include "job/drain.h"
 #include "job/migration/replay.h"
 #include "job/migration/step_aside.h"
+#include "runtime/disk_ledger.h"
 #include "unit/job/fixture.h"
 
 namespace underway::job {

@@ -7,6 +7,7 @@
 #include "bson/json.h"
 #include "job/listing.h"
 #include "job/offenders.h"
+#include "runtime/disk_ledger.h"
 #include "unit/job/fixture.h"
 
 namespace underway::job {

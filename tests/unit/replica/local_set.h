@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "replica/replica.h"
+#include "runtime/disk_ledger.h"
 #include "support/temp_dir.h"
 
 namespace underway::replica {

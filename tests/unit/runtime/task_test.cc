@@ -2,6 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+#include <thread>
+
+#include "runtime/policy.h"
+
 namespace underway::runtime {
 namespace {
 
@@ -34,6 +39,28 @@ TEST(Task, SleepsToStayWithinItsRate) {
   Scheduler scheduler([] { return Machine{.quota = 0.1}; });
   const Task task(scheduler, Priority::kJob);
   EXPECT_LT(Spin(20ms), 0.11);
+}
+
+TEST(Task, AccountsForAllOfItsTime) {
+  Scheduler scheduler([] { return Machine{.quota = 0.1}; });
+  Account account;
+  const Usage before = AccountOf(Priority::kJob).Read();
+  const Clock::time_point began = Clock::now();
+  {
+    Task task(scheduler, Priority::kJob, {.account = &account});
+    Spin(20ms);
+    task.Transfer(kWrite, {1000, 1}, [] { std::this_thread::sleep_for(30ms); });
+    std::this_thread::sleep_for(40ms);
+  }
+  const Seconds whole = Clock::now() - began;
+  const Usage usage = account.Read();
+  EXPECT_GE(usage[Activity::kComputing], 19ms);
+  EXPECT_GE(usage[Activity::kHeldForCores] + usage[Activity::kWaitingForCore], 100ms);
+  EXPECT_GE(usage[Activity::kOnDisk], 25ms);
+  EXPECT_GE(usage[Activity::kOnDisk] + usage[Activity::kOther], 60ms);
+  EXPECT_LE(std::reduce(usage.time.begin(), usage.time.end()), whole);
+  EXPECT_EQ(usage.bytes, (std::array<uint64_t, 2>{0, 1000}));
+  EXPECT_EQ((AccountOf(Priority::kJob).Read() - before).bytes, usage.bytes);
 }
 
 // At this quota it would otherwise take a day.

@@ -2,6 +2,7 @@
 #include <fstream>
 #include <thread>
 
+#include "runtime/disk_ledger.h"
 #include "store/batch.h"
 #include "store/step.h"
 #include "support/faulty_disk.h"

@@ -1,6 +1,7 @@
 #include <thread>
 #include <utility>
 
+#include "runtime/scheduler.h"
 #include "runtime/task.h"
 #include "unit/store/fixture.h"
 

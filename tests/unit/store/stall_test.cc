@@ -7,6 +7,7 @@
 
 #include "engine/properties.h"
 #include "engine/stalls.h"
+#include "runtime/scheduler.h"
 #include "store/database.h"
 #include "store/files/directory.h"
 #include "support/faulty_disk.h"
