@@ -21,7 +21,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from pathlib import Path
 from threading import Event
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import pymongo
 from machine import START
@@ -248,7 +248,7 @@ class Part:
         self.until("the generator", began)
         self.meet("traffic")
         self.rate_file.write_text(str((writes + reads) * parts))
-        sampler = Sampler(self.member, set(self.cores), f"http://{self.http}/metrics")
+        sampler = Sampler(self.member, set(self.cores), options.data, f"http://{self.http}/metrics")
         cleanup.callback(sampler.stop)
         periods = self.run_jobs() if self.place == 0 else []
         self.meet("jobs")
@@ -285,7 +285,7 @@ class Part:
                 print(time.strftime("%T"), f"{job}: {seconds:.1f} s", file=sys.stderr, flush=True)
         return periods
 
-    def command(self, name: str, **fields: object) -> Record:
+    def command(self, name: str, **fields: Any) -> Record:
         return self.until(name, lambda: self.client[DATABASE].command(name, COLLECTION, **fields))
 
     def build(self, index: Record, kill: bool) -> Record:

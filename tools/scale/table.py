@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from statistics import median
+from statistics import fmean, median
 
 from member import Record
 
@@ -45,12 +45,12 @@ class Span:
     def rate(self, name: str) -> float:
         return float(self.samples[-1][name] - self.samples[0][name]) / self.seconds
 
-    def threads(self, part: int, group: str | None = None) -> float:
+    def threads(self, part: int, group: str) -> float:
         """Cores, or bytes a second."""
 
         def total(sample: Record) -> float:
             rows: dict[str, list[float]] = sample["threads"]
-            return sum(row[part] for name, row in rows.items() if name in THREADS.get(group, rows))
+            return sum(row[part] for name, row in rows.items() if name in THREADS[group])
 
         return (total(self.samples[-1]) - total(self.samples[0])) / self.seconds
 
@@ -59,7 +59,7 @@ class Span:
         return float(sum(max(0, b - a) for a, b in zip(values, values[1:], strict=False)))
 
     def typical(self, name: str) -> float:
-        return median([each.get(name, 0) for each in self.metrics] or [0])
+        return float(median([each.get(name, 0) for each in self.metrics] or [0]))
 
     def series(self) -> list[Record]:
         """The generator's seconds that lie in the span, or mostly so."""
@@ -115,7 +115,7 @@ def percentiles(spans: list[Span], direction: str) -> list[float]:
 def traffic(name: str, spans: list[Span]) -> dict[str, str]:
     def served(direction: str) -> float:
         seconds = [span.series() for span in spans]
-        return sum(sum(s[direction]["perSecond"] for s in each) / len(each) for each in seconds)
+        return sum(fmean(second[direction]["perSecond"] for second in each) for each in seconds)
 
     leaders = [span for span in spans if span.result["periods"]]
     pause = max(second["longestWritePauseMs"] for span in leaders for second in span.series())
@@ -132,7 +132,7 @@ def traffic(name: str, spans: list[Span]) -> dict[str, str]:
 
 
 def use(span: Span) -> dict[str, float]:
-    member = span.threads(RAN)
+    member = span.rate("ran")
     groups = {group: span.threads(RAN, group) for group in THREADS}
     return {
         **{f"{group}, cores": cores for group, cores in groups.items()},
@@ -142,8 +142,8 @@ def use(span: Span) -> dict[str, float]:
         "Idle, cores": span.rate("idle"),
         "Requests waiting for a core": span.threads(WAITED, "Requests"),
         "Job waiting for a core": span.threads(WAITED, "Job"),
-        "Disk read, MB/s": span.threads(READ) / 1e6,
-        "Disk written, MB/s": span.threads(WRITTEN) / 1e6,
+        "Disk read, MB/s": span.rate("read") / 1e6,
+        "Disk written, MB/s": span.rate("written") / 1e6,
         "Sent, MB/s": span.rate("sent") / 1e6,
         "Compactions due, GB": span.typical("pending_compaction_bytes") / 1e9,
         "Store, GB": span.typical("table_bytes") / 1e9,
@@ -168,8 +168,8 @@ def limit(period: Record, before: list[Span]) -> float:
     if not result["diskBytes"]:
         return computing
     reads, writes = (
-        max(1, result["diskBytes"] - median(span.threads(part) for span in before))
-        for part in (READ, WRITTEN)
+        max(1, result["diskBytes"] - median(span.rate(way) for span in before))
+        for way in ("read", "written")
     )
     if kind == "migrate":  # It can read and write at once.
         return float(max(computing, period["madeBytes"] / min(reads, writes)))

@@ -48,12 +48,20 @@ def sent_bytes() -> int:
     return max((int(row[9]) for row in rows if row[0] != "lo"), default=0)
 
 
+def disk_bytes(folder: Path) -> Record:
+    """Of the whole device, if the folder has one. A process's own count of writes is too high."""
+    device = folder.stat().st_dev
+    counters = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    sectors = counters.read_text().split() if counters.exists() else ["0"] * 7
+    return {"read": int(sectors[2]) * 512, "written": int(sectors[6]) * 512}
+
+
 class Sampler:
     """Every figure is a running total, which outlasts threads and restarts of the member."""
 
-    def __init__(self, member: Member, cores: set[int], metrics_url: str) -> None:
+    def __init__(self, member: Member, cores: set[int], data: Path, metrics_url: str) -> None:
         self.samples: list[Record] = []
-        self._member, self._cores, self._metrics_url = member, cores, metrics_url
+        self._member, self._cores, self._data, self._metrics_url = member, cores, data, metrics_url
         self._threads: dict[str, tuple[str, list[float]]] = {}
         self._ended: dict[str, list[float]] = {}
         self._stopping = threading.Event()
@@ -67,7 +75,9 @@ class Sampler:
     def _run(self) -> None:
         while not self._stopping.wait(INTERVAL_SECONDS):
             sample = {"time": time.time(), "sent": sent_bytes(), **core_seconds(self._cores)}
-            sample["threads"] = self._thread_totals()
+            threads = self._thread_totals()
+            sample |= {"threads": threads, "ran": sum(row[0] for row in threads.values())}
+            sample |= disk_bytes(self._data)
             with contextlib.suppress(OSError):
                 sample["metrics"] = read_metrics(self._metrics_url)
             if (jobs := self._member.ask("listJobs").get("jobs")) is not None:
