@@ -45,7 +45,7 @@ rclone:
 	@tools/rclone-env.sh
 
 older-release:
-	@tools/older-release.sh 0.5.2 >/dev/null
+	@tools/older-release.sh 0.6.1 >/dev/null
 	@tools/older-release.sh 0.6.0 >/dev/null
 
 # Installs all that the checks need, so that they can then run side by side.

@@ -133,3 +133,4 @@ The lists below say what each design note decided.
 - [The first version](design/first-version.md): The first version that ran the main job is the baseline for later ones.
 - [Checking every answer at full speed](design/load-generator.md): Each generator process owns some firms, and checks every answer against a ledger of their invoices.
 - [Running CI side by side](design/continuous-integration.md): Stages form a cached graph that leaves cores free, and tests with short limits run last.
+- [Upgrades from one release](design/upgrades-from-one-release.md): A set upgrades only from 0.6.1, and its leader raises it to that set version before any write.

@@ -79,11 +79,12 @@ def binary_of(release):
 @pytest.fixture(scope="module")
 def older():
     """The binary of the release that a rolling upgrade starts from."""
-    return binary_of("0.5.2")
+    return binary_of("0.6.1")
 
 
 @pytest.fixture(scope="module")
 def release_0_6_0():
+    """It is refused as a member, and only stores data for this release to open."""
     return binary_of("0.6.0")
 
 

@@ -1,12 +1,11 @@
 #!/usr/bin/env bash
-# Prints the path of an earlier release, by default 0.5.2. It is built from the history,
+# Prints the path of an earlier release, by default 0.6.1. It is built from the history,
 # once for each machine. If that is not possible, this says why and prints no path.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-release=${1:-0.5.2}
+release=${1:-0.6.1}
 declare -A commits=(
-  [0.5.2]=287907e4903843616139c09f7e014afab729ed81
   [0.6.0]=35523cbcf65242ef247b22bcef1d69edcb42956b
   [0.6.1]=637b8259ed91822b93b1e413404011da2a2afdef
 )

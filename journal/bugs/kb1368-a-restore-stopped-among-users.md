@@ -19,3 +19,5 @@ asked for the refusal: an upgrade is short, and a refusal leaves the users in a 
 `test_no_snapshot_has_a_part_of_a_restores_users` there, and `UsersChangeTogetherOrNotAtAll`, show the single step, and `test_beside_a_member_of_0_6_0_a_restore_changes_one_user_or_none` the refusal.
 
 **What is left.** A leader of 0.6.0 logs the users one by one, whatever newer members do. `test_a_failover_leaves_all_of_a_restores_users_or_none` in `tests/known/test_beside_0_6_0.py` shows that.
+
+**Closed in 0.7.0,** which refuses a member of 0.6.0. Its expected failure went with it.

@@ -18,3 +18,5 @@
 whose followers have 40 MiB and 40 GiB to spare. The leader hears the same from both, and must treat the same large write alike. If it admits it, the first set's followers run out of room as they
 flush, and 0.6.0 then exits at every start, which loses the majority. Handing the lead to a follower admits it just the same. Logging the write in pieces and watching for a report cannot tell them apart either,
 since a write of a few kilobytes can have hundreds of MiB of index entries. The refusal changes nothing and ends with the upgrade, so it stays.
+
+**Closed in 0.7.0,** which refuses a member of 0.6.0. Its expected failure went with it.

@@ -16,3 +16,5 @@ Members of 0.6.0 do not report it, so a `$out` waits for them as it did in that 
 **Test.** `test_an_out_needs_a_majority_with_room_for_its_own_indexes`. Two of its cases ran into their time limit without the fix.
 
 **Expected failure.** `test_an_out_fails_if_no_majority_has_room_for_its_indexes` in `tests/known/test_out_beside_full_old_members.py`. Its followers run 0.6.0.
+
+**Closed in 0.7.0,** which refuses a member of 0.6.0. Its expected failure went with it.

@@ -7,3 +7,5 @@
 **It is open.** One of the two must be treated wrongly. Keeping the view was KB1760, in which a stale view outlasts a later `finish`. A dropped view can be made again from the source's equal one, so that is the lesser harm.
 
 **Test.** `tests/known/test_views_of_old_mirrors.py`, an expected failure.
+
+**Closed in 0.7.0,** which refuses an unfinished mirror of 0.6.0. Its expected failure went with it.

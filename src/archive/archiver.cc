@@ -292,7 +292,8 @@ class Archiver {
         static_cast<uint64_t>(bson::Optional(opened, "history", bson::ToInteger).value_or(0)),
         Position(static_cast<uint64_t>(ToInteger(Field(opened, "position"))))};
     if (base.point.history == 0) {
-      Fail(Code::kUnsupportedFormat, "an archive needs set version 7: upgrade every member first");
+      Fail(Code::kUnsupportedFormat,
+           "an archive needs release 0.6.1 or later: upgrade every member first");
     }
     // The next stamp bounds its time, even if its own last one is late.
     for (Point point = base.point; base.time_ms == 0; go_on({})) {

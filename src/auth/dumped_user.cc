@@ -49,12 +49,6 @@ std::string AsVersion4(std::string id) {
 
 std::string RandomUserId() { return AsVersion4(RandomBytes(kIdBytes)); }
 
-std::string RandomUserIdOfUnderway() {
-  std::string id = RandomUserId();
-  id[6] = static_cast<char>(id[6] ^ 0xc0);  // Version 8, which is for a vendor's own use.
-  return id;
-}
-
 bool IsOfMongoDb(bson::View dumped) {
   const bson::Value credentials = dumped["credentials"];
   return credentials.is(bson::Type::kDocument) && !credentials.AsView()["SCRAM-SHA-1"].missing();

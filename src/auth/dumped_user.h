@@ -20,8 +20,6 @@ inline constexpr std::string_view kInactiveRolesField = "inactiveRoles";
 
 // As MongoDB makes them: a UUID of version 4.
 std::string RandomUserId();
-// Never of version 4. It is for a user that an earlier release may dump, which adds no mark.
-std::string RandomUserIdOfUnderway();
 // Whether it has a credential that only MongoDB makes.
 bool IsOfMongoDb(bson::View dumped);
 bool IsMarkedAsOwn(bson::View dumped, const Role& role);

@@ -4,7 +4,6 @@
 
 #include "base/audit_log.h"
 #include "base/error.h"
-#include "base/set_version.h"
 #include "bson/builder.h"
 #include "bson/fields.h"
 
@@ -19,7 +18,6 @@ struct KnownRole {
   std::string_view name;
   Level level;
   bool only_on_admin;  // And then it covers every database.
-  int set_version = 0;
 };
 
 constexpr KnownRole kRoles[] = {
@@ -30,10 +28,10 @@ constexpr KnownRole kRoles[] = {
     {"readAnyDatabase", Level::kRead, true},
     {"readWriteAnyDatabase", Level::kWrite, true},
     {"root", Level::kAdmin, true},
-    {"readWriteDocuments", Level::kEdit, false, kSetVersion7},
-    {"clusterMonitor", Level::kMonitor, true, kSetVersion7},
-    {"archive", Level::kArchive, true, kSetVersion7},
-    {"backup", Level::kBackup, true, kSetVersion7},
+    {"readWriteDocuments", Level::kEdit, false},
+    {"clusterMonitor", Level::kMonitor, true},
+    {"archive", Level::kArchive, true},
+    {"backup", Level::kBackup, true},
 };
 
 }  // namespace
@@ -49,7 +47,6 @@ Role::Role(std::string_view name, std::string_view database) : name(name), datab
   }
   level = known->level;
   every_database = known->only_on_admin || (on_admin && level == Level::kAdmin);
-  set_version = known->set_version;
 }
 
 std::vector<Role> Role::AllOf(std::string_view database) {

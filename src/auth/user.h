@@ -40,7 +40,6 @@ struct Role {
   std::string database;
   Level level = Level::kNone;
   bool every_database = false;
-  int set_version = 0;  // Members that read only an earlier one do not know it.
 };
 
 struct User {
@@ -60,7 +59,7 @@ struct User {
   Credential credential;
   std::vector<Role> roles;
   // What a dump brought that gives no right here: `customData`, and as `inactiveRoles` the built-in
-  // roles of MongoDB that Underway lacks. It needs set version 8.
+  // roles of MongoDB that Underway lacks.
   bson::Document extras;
 };
 

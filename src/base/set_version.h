@@ -17,6 +17,9 @@ inline constexpr int kSetVersion8 = 8;
 // Release 0.7.0.
 inline constexpr int kSetVersion9 = 9;
 
+// Every member reads at least this: an older one is refused, and a leader raises the set to it
+// before it takes a write. So only what reads stored data may ask for a version up to this one.
+inline constexpr int kLeastSetVersion = kSetVersion8;
 // The newest that this binary reads.
 inline constexpr int kNewestSetVersion = kSetVersion9;
 

@@ -67,18 +67,18 @@ struct AssignSlots {
   std::set<MemberId> members;
   std::set<MemberId> copiers;
 };
-// From set version 7 on. See Catalog::aside.
+// See Catalog::aside.
 struct SetAside {
   std::set<MemberId> members;
 };
-// The leader repeats it to log how far its verdict has got, which release 0.5.0 ignores.
+// The leader repeats it to log how far its verdict has got.
 struct Enforce {
   JobId job = 0;
   std::optional<bson::Document> verdict;
 };
 struct CommitJob {
   JobId job = 0;
-  bool keep_controls = false;  // See Job. Release 0.5.0 neither sets nor reads it.
+  bool keep_controls = false;  // See Job.
 };
 // Aborting a build removes its indexes. Aborting a migration starts one back to the former format,
 // for the members that have switched.
@@ -103,15 +103,13 @@ struct SetUser {
   bool only_if_first = false;  // Refused once any user exists.
 };
 
-// These four need set version 4.
-
 // Starts or joins the build of an index that takes over the name of a committed one. That one is
 // retired at the commit, and until then its rules hold too.
 struct ReplaceIndex {
   std::string ns;
   IndexSpec spec;
   int64_t docs_per_second = 0;
-  bool awaited = false;  // Sets Job::unanswered. Needs set version 8.
+  bool awaited = false;  // Sets Job::unanswered.
 };
 // Every member has `successor` ready, so none needs the retired indexes of that name.
 struct ForgetRetired {
@@ -132,10 +130,8 @@ struct SetExpiry {
   std::string ns;
   IndexId index = 0;
   int64_t seconds = 0;
-  std::optional<bool> hidden;  // Also hides or shows it. Needs set version 6.
+  std::optional<bool> hidden;  // Also hides or shows it.
 };
-
-// These four need set version 7.
 
 struct SetOptions {
   std::string ns;
@@ -163,7 +159,7 @@ struct SetWriteBlock {
   std::optional<WriteBlock> block;
 };
 
-// Makes all of the changes, or none. It needs set version 8.
+// Makes all of the changes, or none.
 struct SetUsers {
   std::vector<SetUser> changes;
 };

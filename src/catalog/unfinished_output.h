@@ -1,7 +1,7 @@
 // The name of the collection that a $out fills, and then renames or drops.
 //
 // A user's collection may have such a name too, as after the restore of a dump. Only
-// Collection::output_owner tells them apart. A leader of release 0.6.0 goes by the term here.
+// Collection::output_owner tells them apart.
 #pragma once
 
 #include <optional>
@@ -20,7 +20,7 @@ struct UnfinishedOutput {
   Term term = 0;
   CollectionId id = 0;
   // The checksum of the namespace that it is to replace. A scope that leaves that one out leaves
-  // this one out too. Before set version 8, it is set only if a write block already does so.
+  // this one out too. A name from before set version 8 may lack it.
   std::optional<uint64_t> destination;
 };
 

@@ -40,7 +40,7 @@ struct WriteBlock {
   // The documents are arriving, so even with `where` their collections cannot be dropped or
   // renamed.
   bool incoming = false;
-  // The leader lifts it after this long. Members of release 0.6.0 ignore the field.
+  // The leader lifts it after this long.
   std::optional<int64_t> limit_ms;
 };
 

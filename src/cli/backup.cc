@@ -55,11 +55,6 @@ void Fields(Contents& contents, auto&& field) {
   field("origin", contents.origin);
 }
 
-// Releases before 0.5 do not say.
-bool HasUniqueIndexes(bson::View opened) {
-  return opened["hasUniqueIndexes"].missing() || ToBool(Field(opened, "hasUniqueIndexes"));
-}
-
 bool HasLogTail(const Contents& contents) {
   return std::ranges::any_of(contents.files, [](const SavedFile& file) {
     return file.name.starts_with(replica::kLogTailName);
@@ -72,7 +67,7 @@ std::string_view FlawOf(bson::View opened, int64_t pin, bool last) {
   const auto contents = bson::record::GetFields<Contents>(opened);
   if (ToInteger(Field(opened, "position")) < pin) return "lacks acknowledged writes";
   if (HasLogTail(contents)) return "has just lost its leader";
-  return last || HasUniqueIndexes(opened) ? "" : "lacks a unique index";
+  return last || ToBool(Field(opened, "hasUniqueIndexes")) ? "" : "lacks a unique index";
 }
 
 bool IsDamage(const Error& error) { return error.code() == Code::kDataCorruptionDetected; }
@@ -279,7 +274,8 @@ struct Backup : SetOptions {
     bson::Builder result = Command("ok", true);
     result.Add("from", from).Add("position", contents.position.number());
     result.Add("clusterTime", client::OperationTime(opened)).Add("bytes", total_bytes);
-    result.Add("unconfirmed", unconfirmed).Add("hasUniqueIndexes", HasUniqueIndexes(opened));
+    result.Add("unconfirmed", unconfirmed)
+        .Add("hasUniqueIndexes", ToBool(Field(opened, "hasUniqueIndexes")));
     bson::record::Put(result, "damaged", damaged);
     Print(result.Finish(),
           Printable(fmt::format("Saved {:.1f} MiB from {}, at log position {}, in {}",
@@ -291,7 +287,8 @@ struct Backup : SetOptions {
               (has_tail ? "It includes the end of that member's log, where some writes may never "
                           "have been acknowledged.\n"
                         : "") +
-              std::string(HasUniqueIndexes(opened) ? "" : kLacksUniqueIndex) + DamageNote());
+              std::string(ToBool(Field(opened, "hasUniqueIndexes")) ? "" : kLacksUniqueIndex) +
+              DamageNote());
     return true;
   }
 

@@ -45,7 +45,7 @@ std::optional<bson::Document> StatementRuns::FindIn(bson::View listing) const {
     if (IsTruthy(job["earlierJobsForgotten"])) doubt = kForgotten;
     const std::string_view kind = ToString(Field(job, "kind"));
     if (ToString(Field(job, "ns")) != ns_ || (kind != "update" && kind != "delete")) continue;
-    // Release 0.5.2 lists no digests, and 0.6.0 gives an atomic statement none.
+    // A record that an earlier release stored may have no digest.
     const int64_t digest = bson::ExactInteger(job["digest"]).value_or(0);
     if (digest == static_cast<int64_t>(digest_)) return bson::Document(job);
     if (digest == 0) doubt = fmt::format("job {} may be this statement", id);

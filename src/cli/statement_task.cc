@@ -105,17 +105,6 @@ bson::Document Send(Client client, const std::string& leader, std::string_view d
   }
 }
 
-bson::Document ReplyOf(std::future<bson::Document>& sent) try {
-  return sent.get();
-} catch (const Error& error) {
-  constexpr Code kUnknownField{40415};
-  if (error.code() != kUnknownField ||
-      !std::string_view(error.what()).ends_with("docsPerSecond' is unknown or not supported"))
-    throw;
-  Fail(Code::kIllegalOperation,
-       "--docs-per-second needs a leader of release 0.6.1 or later. Nothing was changed");
-}
-
 }  // namespace
 
 void DeleteTask::AddTo(CLI::App& command) {
@@ -145,7 +134,6 @@ bson::Document DeleteTask::Run(Client& client, const TaskObserver& observer, boo
   const bson::Document filter = ParseFilter("the filter", filter_);
   const bson::Document update = update_ ? UpdateField(*update_) : bson::Document();
   bson::Builder builder = Command(update_ ? "update" : "delete", ns.collection);
-  // A set that cannot keep the limit then refuses the statement before it begins.
   if (docs_per_second_ != 0) builder.Add("docsPerSecond", docs_per_second_);
   builder.Add("comment", write::kRunAsJob).OpenArray(update_ ? "updates" : "deletes");
   builder.PushOpen().Add("q", filter.view());
@@ -178,7 +166,7 @@ bson::Document DeleteTask::Run(Client& client, const TaskObserver& observer, boo
     while (!id && sent.wait_for(kPoll) != std::future_status::ready) {
       id = RunningJob(client, ns_, digest);
     }
-    if (!id) changed = ToInteger(Field(ReplyOf(sent), update_ ? "nModified" : "n"));
+    if (!id) changed = ToInteger(Field(sent.get(), update_ ? "nModified" : "n"));
   });
 
   bson::Builder entry = Command("ns", ns_);

@@ -16,7 +16,7 @@ enum class Need : uint8_t {
   kNothing,     // It has room, and is copying.
   kCopyTurn,    // It is short of space.
   kSwitchTurn,  // Its new copy is whole.
-  kAsideTurn,   // It has room only to migrate in place. From set version 7 on.
+  kAsideTurn,   // It has room only to migrate in place.
 };
 
 // What this member has durably done for one running job.
@@ -34,7 +34,7 @@ struct Progress {
   int percent = 0;
   Need need = Need::kUnknown;
   uint64_t work = 0;  // Changes whenever the job advances.
-  // It waits for disk space. Release 0.6.0 never says so.
+  // It waits for disk space.
   bool lacks_room = false;
 };
 

@@ -1,7 +1,5 @@
 #include "effect/entry.h"
 
-#include <algorithm>
-
 #include "base/coding.h"
 #include "bson/builder.h"
 
@@ -18,6 +16,7 @@ enum class Body : uint8_t {
   kTick = 7
 };
 
+constexpr uint8_t kPiecesVersion = 3;
 constexpr uint8_t kStamped = 0x80;       // In the version. The stamp then ends the entry.
 constexpr uint8_t kLateStamp = 0x40;     // Also in the version.
 constexpr uint8_t kHasOldFields = 0x80;  // In a write's kind.
@@ -29,7 +28,7 @@ constexpr uint64_t kMaxPartBytes = 256 << 20;
 
 bool RefersToPieces(const Writes& body) { return body.pieces != 0 || !body.withdrawn.empty(); }
 
-void PutWrites(std::string& out, const Writes& body, uint8_t version) {
+void PutWrites(std::string& out, const Writes& body) {
   constexpr size_t kOverhead = 16;  // Ample for the numbers beside each item.
   size_t size = 4 * kOverhead + body.ns.size() + sizeof(Stamp);
   for (const Write& write : body.writes) {
@@ -41,7 +40,7 @@ void PutWrites(std::string& out, const Writes& body, uint8_t version) {
   out.reserve(out.size() + size);
 
   PutVarint(out, body.collection);
-  if (version >= kSetVersion7) PutBytes(out, body.ns);
+  PutBytes(out, body.ns);
   PutVarint(out, body.writes.size());
   for (const Write& write : body.writes) {
     PutFixed<uint8_t>(
@@ -75,10 +74,10 @@ std::vector<uint64_t> GetNumbers(Reader& in) {
   return numbers;
 }
 
-void PutPieceReferences(std::string& out, const Writes& body, uint8_t version) {
+void PutPieceReferences(std::string& out, const Writes& body) {
   PutVarint(out, body.pieces);
   PutNumbers(out, body.withdrawn);
-  if (version < kSetVersion7 || body.pieces == 0) return;
+  if (body.pieces == 0) return;
   PutVarint(out, body.first_piece.number());
   PutNumbers(out, body.all_withdrawn);
 }
@@ -116,27 +115,24 @@ std::vector<Notice> GetOutcome(Reader& in) {
   return outcome;
 }
 
-void PutTransaction(std::string& out, const Transaction& transaction, uint8_t version) {
+void PutTransaction(std::string& out, const Transaction& transaction) {
   PutFixed(out, Body::kTransaction);
-  if (version >= kSetVersion7) {
-    PutBytes(out, transaction.session);
-    PutVarint(out, transaction.number);
-  }
+  PutBytes(out, transaction.session);
+  PutVarint(out, transaction.number);
   PutVarint(out, transaction.parts.size());
   for (const Writes& part : transaction.parts) {
     CHECK(!RefersToPieces(part));
-    PutWrites(out, part, version);
+    PutWrites(out, part);
   }
-  if (version < kSetVersion8) return;
   PutVarint(out, transaction.events_at.size());
   for (const Position position : transaction.events_at) PutVarint(out, position.number());
   PutVarint(out, transaction.event_namespaces.size());
   for (const std::string_view ns : transaction.event_namespaces) PutBytes(out, ns);
 }
 
-void PutTick(std::string& out, const Tick& tick, uint8_t version) {
+void PutTick(std::string& out, const Tick& tick) {
   PutFixed(out, Body::kTick);
-  for (const Writes& part : tick.events_ahead) PutWrites(out, part, version);
+  for (const Writes& part : tick.events_ahead) PutWrites(out, part);
 }
 
 void PutPiece(std::string& out, const Piece& piece) {
@@ -211,31 +207,6 @@ Tick GetTick(Reader& in, uint8_t version, Superseded superseded) {
   return tick;
 }
 
-bool HasPatch(const Writes& body) {
-  return !std::ranges::all_of(body.writes, &std::string_view::empty, &Write::patch);
-}
-
-uint8_t VersionOf(const Entry& entry) {
-  const auto* body = std::get_if<Writes>(&entry.body);
-  if (!entry.outcome.empty() || (body != nullptr && !body->ns.empty())) return kSetVersion7;
-  if (const auto* transaction = std::get_if<Transaction>(&entry.body)) {
-    if (!transaction->events_at.empty()) return kSetVersion8;
-    if (!transaction->session.empty()) return kSetVersion7;
-    return std::ranges::any_of(transaction->parts, HasPatch) ? kSetVersion5 : kSetVersion4;
-  }
-  if (body != nullptr && HasPatch(*body)) return kSetVersion5;
-  const auto* tick = std::get_if<Tick>(&entry.body);
-  if (tick != nullptr && !tick->events_ahead.empty()) return kSetVersion8;
-  const auto* pin = std::get_if<Pin>(&entry.body);
-  if (pin != nullptr && pin->for_sessions) return kSetVersion4;
-  if (body != nullptr ? RefersToPieces(*body) : std::holds_alternative<Piece>(entry.body)) {
-    return kPiecesVersion;
-  }
-  const auto has_old_fields = [](const Write& write) { return write.old_fields.has_value(); };
-  return body != nullptr && std::ranges::any_of(body->writes, has_old_fields) ? kOldFieldsVersion
-                                                                              : 1;
-}
-
 constexpr size_t kWallOffset = 1;
 
 bool IsChange(std::string_view payload) {
@@ -246,27 +217,25 @@ bool IsChange(std::string_view payload) {
 
 std::string Encode(const Entry& entry) {
   std::string out;
-  const uint8_t version = VersionOf(entry);
-  PutFixed(out, version);
+  PutFixed(out, kVersion);
   PutFixed(out, entry.wall_ms);
-  std::visit(
-      Overloaded{[&](const Writes& writes) {
-                   PutFixed(out, Body::kWrites);
-                   PutWrites(out, writes, version);
-                   if (version >= kPiecesVersion) PutPieceReferences(out, writes, version);
-                 },
-                 [&](const Transaction& transaction) { PutTransaction(out, transaction, version); },
-                 [&](const catalog::Change& change) {
-                   PutFixed(out, Body::kChange);
-                   PutBytes(out, catalog::EncodeChange(change).bytes());
-                   if (version >= kSetVersion7) PutOutcome(out, entry.outcome);
-                 },
-                 [&](const Piece& piece) { PutPiece(out, piece); },
-                 [&](const Tick& tick) { PutTick(out, tick, version); },
-                 [&](const Pin& pin) {
-                   PutFixed(out, pin.for_sessions ? Body::kSessionPin : Body::kPin);
-                 }},
-      entry.body);
+  std::visit(Overloaded{[&](const Writes& writes) {
+                          PutFixed(out, Body::kWrites);
+                          PutWrites(out, writes);
+                          PutPieceReferences(out, writes);
+                        },
+                        [&](const Transaction& transaction) { PutTransaction(out, transaction); },
+                        [&](const catalog::Change& change) {
+                          PutFixed(out, Body::kChange);
+                          PutBytes(out, catalog::EncodeChange(change).bytes());
+                          PutOutcome(out, entry.outcome);
+                        },
+                        [&](const Piece& piece) { PutPiece(out, piece); },
+                        [&](const Tick& tick) { PutTick(out, tick); },
+                        [&](const Pin& pin) {
+                          PutFixed(out, pin.for_sessions ? Body::kSessionPin : Body::kPin);
+                        }},
+             entry.body);
   return out;
 }
 

@@ -18,10 +18,8 @@
 
 namespace underway::effect {
 
-// The newest version that this binary reads. An entry has the oldest that can express it.
+// The version that this binary writes. It reads all earlier ones too.
 inline constexpr uint8_t kVersion = kSetVersion8;
-inline constexpr uint8_t kOldFieldsVersion = 2;
-inline constexpr uint8_t kPiecesVersion = 3;
 
 // A superseded write has no effect, since a later one of its entry has the effect of both. It is
 // logged for its details.
@@ -94,7 +92,7 @@ struct Pin {
 // The note by which a member asks the leader for a pin for sessions.
 inline constexpr std::string_view kPinRequest = "pin";
 
-// Changes nothing, and so only moves the cluster time of an idle set. It needs set version 7.
+// Changes nothing, and so only moves the cluster time of an idle set.
 struct Tick {
   // From set version 8 on: superseded writes, which count once a transaction's entry names this.
   std::vector<Writes> events_ahead;

@@ -17,7 +17,7 @@ constexpr size_t kMostSlices = 10;
 }  // namespace
 
 bool Builder::TakesSlices() const {
-  return migrating() && !env_.in_place && env_.new_layouts &&
+  return migrating() && !env_.in_place &&
          FindCollection(*store_.Current(), work_.collection).bytes() >=
              env_.options.least_sliced_bytes;
 }

@@ -340,8 +340,7 @@ class Engine::Parts {
   }
 
   void FollowStanding(const replica::Status& status) {
-    if (!aside_.Update(status, replica_.CanRead(), replica_.set_version(), runner_.WantsAside()))
-      return;
+    if (!aside_.Update(status, replica_.CanRead(), runner_.WantsAside())) return;
     replica_.StepAside(aside_.standing().aside ? "it migrates a collection in place" : "");
     runner_.Wake();
   }

@@ -85,8 +85,7 @@ struct DiskRoom {
 
 // How this member stands in its set. See step_aside.h.
 struct Standing {
-  bool new_layouts = true;  // See Environment.
-  bool may_ask = false;     // The set could spare it.
+  bool may_ask = false;  // The set could spare it.
   bool has_turn = false;
   bool majority_whole = true;  // Of the other members' copies, as far as it knows.
   bool aside = false;

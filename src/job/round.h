@@ -32,8 +32,6 @@ struct Environment {
   Progress& progress;
   bool migration = false;
   bool in_place = false;
-  // Whether every member can read the layouts of set version 7, should it copy this store.
-  bool new_layouts = true;
   bool holds_up_switch = false;  // See Work.
 
   runtime::Task::Options TaskOptions() const;

@@ -417,7 +417,6 @@ void Runner::Perform(Task& task) {
                         *task.progress,
                         task.work.kind == Work::Kind::kMigrate,
                         task.work.way != Work::Way::kBeside,
-                        hooks_.standing().new_layouts,
                         task.work.holds_up_switch};
   if (task.work.kind == Work::Kind::kDiscard) {
     if (!task.work.discarded.empty()) {

@@ -91,7 +91,6 @@ void Log::OpenSegment(const Opening& opening, uint64_t after_sequence) {
   spares_.pop_back();
   file_bytes_ = segment.file->Size();
   ++next_number_;
-  compressible_ = opening.base.config.set_version >= kSetVersion7;
 
   const Frame frame = *ParseFrame(bytes, segment.salt);
   const std::lock_guard lock(mutex_);
@@ -159,8 +158,7 @@ void Log::Pad() {
 
 Log::Times Log::Commit(std::span<const raft::Write> writes, Clock::duration compress_time) {
   if (contents_.segments.back().plain_bytes() >= segment_bytes_) Begin(contents_.nonce);
-  const Clock::duration compressing =
-      Encode(writes, compressible_ ? compress_time : Clock::duration());
+  const Clock::duration compressing = Encode(writes, compress_time);
   Pad();
   const Segment& segment = contents_.segments.back();
   segment.file->Write(segment.bytes, buffer_);

@@ -98,7 +98,6 @@ class Log {
   std::string buffer_;              // The frames of one Commit,
   std::vector<size_t> starts_;      // where each begins,
   std::vector<std::string> plain_;  // and its body before compression, if it is compressed.
-  bool compressible_ = false;  // No release that could still open this segment would misread that.
   bool failed_ = false;
 
   mutable std::mutex mutex_;  // The changing thread reads contents_ and directory_ without it.

@@ -71,8 +71,7 @@ void DeleteCopy(Link& target, const Control& control, const Contents& contents) 
   for (const Pair& pair : contents.pairs)
     copies.insert(CurrentUuid(target.set(), listing, pair.target_uuid));
   for (const auto& [name, listed] : listing) {
-    if (copies.contains(listed.uuid) ||
-        (listed.is_view && IsOwnView(target.set(), control, contents, name)))
+    if (copies.contains(listed.uuid) || (listed.is_view && contents.names.contains(name)))
       DropCopy(target, name, listed);
   }
   for (const Adopted& adopted : LoadRecords<Adopted>(target, control.id)) PutBack(target, adopted);
@@ -266,7 +265,6 @@ std::string Abort(const std::function<Set()>& connect_source, Link& target,
     return "Aborted. " + outcome +
            " The target keeps its copy, for `mirror run` to resume or --discard to give up.";
   }
-  if (control.is_of_0_6_0() && has_source()) RecallDeparture(*source, target, control);
   const bool reads_source = options.discard && !control.scope.where.empty() && has_source();
   return fmt::format("Aborted. {} {}", outcome,
                      Discard(reads_source ? &*source : nullptr, target, control, options.discard));

@@ -35,8 +35,6 @@ void CheckIsMeant(Link& source, Link& target, const Control& latest, const Scope
   if (!unnamed && !matches) throw Halt("the mirror under way is of {}", latest.Describe());
   if (latest.stage == Stage::kAgreed) {
     if (!FindDeparture(source, target, latest)) throw Halt("{}", kLiftedAfterAgreeing);
-  } else if (latest.is_of_0_6_0()) {
-    throw Halt("release 0.6.0 began this mirror: start `mirror run` of this release first");
   } else if (latest.stage == Stage::kRunning && HasLapsed(target, latest)) {
     throw Halt("{}", kLapsed);
   }
@@ -85,9 +83,7 @@ Control AwaitOutcome(Link& source, Link& target, Control control, const FinishOp
 
 // A record in a backup or a dump knows nothing of what the mirror has done since.
 bool IsOriginal(Link& target, const Control& control) {
-  return control.is_of_0_6_0()
-             ? !target.set().is_underway || !HasLapsed(target, control)
-             : control.target_id == target.set().id && !HasLapsed(target, control);
+  return control.target_id == target.set().id && !HasLapsed(target, control);
 }
 
 void LiftTargetsBlock(Link& target, const Control& control) {
@@ -99,7 +95,7 @@ void LiftTargetsBlock(Link& target, const Control& control) {
   holds::LiftAll(target, [&](const std::vector<WriteBlock>& blocks) {
     const Control now = Reload(target, control.id);
     if (now.stage != Stage::kAgreed) return false;
-    if (now.guarded() && !now.is_of_0_6_0()) {
+    if (now.guarded()) {
       const auto own = std::ranges::find(blocks, now.block, &WriteBlock::name);
       if (own == blocks.end()) return false;
       if (own->epoch != now.epoch) throw Halt("{}", kLiftedAfterAgreeing);
@@ -205,8 +201,6 @@ bool ReleaseSource(Link& source, Link& target, const std::string& id) {
   holds::CallOff(source, unwanted);
   const bool awaits_block = holds::AwaitsBlock(source, unwanted);  // Then `run` keeps looking.
   const bool is_its_source = control.source_id == source.set().id;
-  if (control.nameless_block && is_its_source && !source.set().is_underway)
-    holds::Adopt(source, control.SourceBlock(kSealed), /*in_its_place=*/true);
   for (bool raced = true; std::exchange(raced, false);) {
     for (const WriteBlock& block : ListBlocks(source)) {
       if (!unwanted(block.name)) continue;
@@ -219,7 +213,6 @@ bool ReleaseSource(Link& source, Link& target, const std::string& id) {
   if (!is_its_source || awaits_block || control.stage == Stage::kStopping || control.passed())
     return true;
   Update(target, id, [&](Control& now) {
-    now.nameless_block = false;
     return std::exchange(now.released, control.pauses) < control.pauses;
   });
   return true;

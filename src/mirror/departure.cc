@@ -13,7 +13,7 @@ void AdoptBlock(Link& old_set, Link& new_set, const Control& outward, const Cons
   const holds::History history = holds::ModeSince(old_set, TokenTime(checkpoint.tokens.front()));
   if (history == holds::History::kUnbroken ||
       (history == holds::History::kUnknown && consents.contains(kUnknownBlock))) {
-    holds::Adopt(old_set, outward.SourceBlock(kSealed), /*in_its_place=*/false);
+    holds::Adopt(old_set, outward.SourceBlock(kSealed));
   }
 }
 
@@ -35,25 +35,6 @@ std::optional<Reversed> FindReversed(Link& source, Link& target, const Scope& sc
       return Reversed{std::move(outward), std::move(*departure)};
   }
   return std::nullopt;
-}
-
-void RecallDeparture(Link& source, Link& target, Control& control) {
-  if (!control.is_of_0_6_0()) return;
-  if (!target.set().is_underway) {
-    if (!control.returns) return;
-    if (const auto reversed = FindReversed(source, target, control.scope, control.consents))
-      control.TakeDeparture(reversed->departure);
-    return;
-  }
-  // That release put a block of the mirror's own in its place.
-  uint64_t latest = 0;
-  for (const Control& outward : LoadFinished(source)) {
-    if (outward.source_id != target.set().id || !outward.Moves(control.scope) ||
-        outward.agreed_at < latest || !(control.returns || outward.removed))
-      continue;
-    latest = outward.agreed_at;
-    control.departure = outward.SourceBlock(kSealed);
-  }
 }
 
 }  // namespace underway::mirror

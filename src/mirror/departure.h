@@ -19,7 +19,4 @@ struct Reversed {
 std::optional<Reversed> FindReversed(Link& source, Link& target, const Scope& scope,
                                      const Consents& consents);
 
-// Fills in the departure of a way back that release 0.6.0 began, which recorded none.
-void RecallDeparture(Link& source, Link& target, Control& control);
-
 }  // namespace underway::mirror

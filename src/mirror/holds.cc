@@ -347,11 +347,10 @@ void Vouch(Link& link, const std::function<bool(const WriteBlock&)>& applies) {
   });
 }
 
-void Adopt(Link& link, const WriteBlock& block, bool in_its_place) {
+void Adopt(Link& link, const WriteBlock& block) {
   AddHolds(link, [&](Ledger& ledger) {
     if (ledger.Find("") == nullptr || ledger.Find(block.name) != nullptr) return false;
     std::erase_if(ledger.unproven, [&](const Hold& hold) { return hold.block.name == block.name; });
-    if (in_its_place) ledger.Erase("");
     ledger.holds.push_back({block, ledger.now});
     return true;
   });

@@ -42,10 +42,10 @@ bool AwaitsBlock(Link& link, const std::function<bool(const std::string&)>& unwa
 bool HasUnansweredLift(Link& link);
 void ForgetUnansweredLifts(Link& link);
 
-// For the blocks of release 0.6.0, which recorded no holds.
+// For the block of a finished mirror of release 0.6.0, which recorded no holds.
 enum class History { kUnbroken, kLifted, kUnknown };
 History ModeSince(Link& link, uint64_t time);
-// Adds a hold beside the nameless one, or `in_its_place`. Without that one it does nothing.
-void Adopt(Link& link, const WriteBlock& block, bool in_its_place);
+// Adds a hold beside the nameless one. Without that one it does nothing.
+void Adopt(Link& link, const WriteBlock& block);
 
 }  // namespace underway::mirror::holds

@@ -71,12 +71,7 @@ void PlanWayBack(Link& source, Link& target, const Reversed& reversed, Plan& pla
 
 // Its records are then older than what the mirror has done to the source.
 void RefuseRestoredTarget(Link& target, const Plan& plan) {
-  const Listing copies = List(target, plan.control.scope);
-  const auto is_outdated = [&](const Pair& pair) {
-    return CurrentUuid(target.set(), copies, pair.target_uuid) != pair.target_uuid;
-  };
-  if (plan.control.is_of_0_6_0() ? std::ranges::any_of(plan.contents.pairs, is_outdated)
-                                 : plan.control.target_id != target.set().id) {
+  if (plan.control.target_id != target.set().id) {
     throw Halt(
         "the target was restored in the middle of this mirror: run `mirror abort --discard`, and "
         "begin again");
@@ -239,7 +234,6 @@ bool PlanToGoOn(Link& source, Link& target, const Options& options, Control last
   } else if (same && last.stage == Stage::kAgreed) {
     if (!FindDeparture(source, target, last)) throw Halt("{}", kLiftedAfterAgreeing);
   } else {
-    if (same) RecallDeparture(source, target, last);
     if (!last.passed() && HasLapsed(target, last)) {
       // Its record is all that can release its source, and a `run` that is only started again must
       // not turn into a new mirror onto live data.
@@ -351,11 +345,6 @@ Control TakeOver(Link& source, Link& target, const Plan& plan) {
   if (plan.kind != Plan::Kind::kResume) BeginMirror(source, target, plan);
   Control control = Update(target, planned.id, [&](Control& now) {
     if (now.passed() || now.stage == Stage::kDiscarding) return false;
-    if (now.is_of_0_6_0()) {
-      now.target_id = target.set().id;
-      now.block = planned.block;
-      now.departure = planned.departure;
-    }
     now.consents.insert(planned.consents.begin(), planned.consents.end());
     now.epoch = std::max(now.epoch, planned.epoch);
     BeginEpoch(now);

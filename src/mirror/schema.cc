@@ -182,7 +182,8 @@ class Matcher {
   void ClaimNames(const std::vector<Pair>& known) {
     std::set<std::string> names = names_, paired;
     for (const Pair& pair : known) paired.insert(pair.target_uuid);
-    // Release 0.6.0 saved no names. Under its block, an Underway target has only the mirror's.
+    // The way back of a mirror of release 0.6.0 begins without names. Under its block, an Underway
+    // target has only the mirror's.
     const bool unrecorded = names_.empty() && !known.empty();
     const bool owns_views = names_.empty() && returns_;  // The move took them all.
     for (const auto& [ns, copy] : copies_) {
@@ -375,12 +376,9 @@ Listing List(Link& link, const Scope& scope) {
       const auto uuid = bson::Optional(info, "uuid", bson::ToBinary);
       listing[ns] = {Hex(uuid.value_or("")), ToString(Field(entry, "type")) == "view",
                      bson::Document(ToDocument(Field(entry, "options")))};
-      // Release 0.6.0 does not say, and reserves the name.
-      listing[ns].is_unfinished_output =
-          link.set().is_underway
-              ? uuid && link.set().MayBeUnfinishedOutput(name) &&
-                    bson::Optional(info, "unfinishedOutput", bson::ToBool).value_or(true)
-              : bson::IsTruthy(listing[ns].options["temp"]);
+      listing[ns].is_unfinished_output = link.set().is_underway
+                                             ? bson::IsTruthy(info["unfinishedOutput"])
+                                             : bson::IsTruthy(listing[ns].options["temp"]);
     });
   }
   if (stores_views) AddStoredViews(link, scope, listing);
@@ -509,16 +507,6 @@ std::optional<std::string> DescribeUnequal(const std::string& ns, const Listed& 
   if (what.empty()) return std::nullopt;
   return fmt::format("the sets differ in the {} of {}, and a change would affect other firms", what,
                      ns);
-}
-
-// Release 0.6.0 saved no names, and left no other view in a database that it mirrored. Under
-// its block, an Underway target has no other in the whole scope.
-bool IsOwnView(const Set& target, const Control& control, const Contents& contents,
-               const std::string& ns) {
-  if (!contents.names.empty()) return contents.names.contains(ns);
-  if (target.is_underway) return control.is_of_0_6_0() || !contents.pairs.empty();
-  return std::ranges::any_of(
-      contents.pairs, [&](const Pair& pair) { return DatabaseOf(pair.ns) == DatabaseOf(ns); });
 }
 
 bool DropStaleIndexes(Link& source, Link& target, const Namespace& ns, const std::string& uuid,

@@ -76,10 +76,6 @@ bool MayAdopt(const Listed& original, const Listed& copy);
 std::optional<std::string> DescribeUnequal(const std::string& ns, const Listed& original,
                                            const Listed& copy);
 
-// Whether a view of the target is the mirror's.
-bool IsOwnView(const Set& target, const Control& control, const Contents& contents,
-               const std::string& ns);
-
 // Drops those that the source no longer has. Returns whether there was none. `uuid` is the copy's.
 bool DropStaleIndexes(Link& source, Link& target, const Namespace& ns, const std::string& uuid,
                       const IndexRules& rules);

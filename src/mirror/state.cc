@@ -63,9 +63,13 @@ std::string SessionOf(const Control& control, size_t session) {
 
 std::vector<Control> FindControls(Link& target, bson::View filter, std::string_view level) {
   std::vector<Control> found = FindRecords<Control>(target, filter, level);
-  for (Control& control : found) {
-    if (control.is_of_0_6_0() && (target.set().is_underway || control.returns))
-      control.block = control.id;
+  for (const Control& control : found) {
+    if (control.stage == Stage::kFinished || !(control.is_of_0_6_0() || control.nameless_block))
+      continue;
+    throw Halt(
+        "release 0.6.0 began the unfinished mirror of {}. Use the command of release 0.6.1 to "
+        "finish it, or to end it with `mirror abort --discard`",
+        control.Describe());
   }
   return found;
 }
@@ -142,7 +146,7 @@ void Forget(Link& target, const std::string& id) {
 
 bool HasLapsed(Link& target, const Control& control) {
   if (control.guarded()) return !FindBlock(target, control.block);
-  return !control.is_of_0_6_0() && control.target_id != target.set().id;
+  return control.target_id != target.set().id;
 }
 
 template <class Record>

@@ -46,6 +46,7 @@ struct Control {
   bool HasNamed(std::string_view pause) const { return pause.starts_with(id + "-"); }
   WriteBlock SourceBlock(int64_t state) const { return {PauseName(), state, SourceScope()}; }
   bool may_block_source() const { return released < pauses; }
+  // Only a finished one is ever loaded, for a repeat, a way back or a removal.
   bool is_of_0_6_0() const { return target_id.empty(); }
 
   std::string id;

@@ -13,7 +13,7 @@
 namespace underway::raft {
 
 inline constexpr size_t kMaxVoters = 7;
-// From set version 6 on, a full set may take one more, so that a member can be replaced.
+// A full set may take one more, so that a member can be replaced.
 inline constexpr size_t kMaxVotersWithSpare = kMaxVoters + 1;
 inline constexpr size_t kMaxMembers = 15;
 
@@ -26,7 +26,7 @@ enum class VotingRole : uint8_t {
   kJoining = 2,  // A learner that the leader makes a voter once it is verified and caught up.
 };
 
-// Where a member is, and what it is for. Any but the default needs set version 7.
+// Where a member is, and what it is for.
 struct Placement {
   double priority = 1;  // The greatest leads, other things being equal. With 0, it never serves so.
   bool hidden = false;  // From drivers.

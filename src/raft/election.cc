@@ -195,7 +195,7 @@ void Election::Stand(Term term) {
 std::optional<uint64_t> Election::ForcedAt() const {
   const Config& config = node_.config();
   const bool forced = EpochOf(node_.index().last().term) > 0 && node_.log.state().knows_commit;
-  if (!forced || config.set_version < kSetVersion7) return std::nullopt;
+  if (!forced) return std::nullopt;
   return config.time_base ^ config.force_id;
 }
 

@@ -62,8 +62,7 @@ Position HealthMonitor::ReportIndexes() {
 }
 
 bool HealthMonitor::IndexesSettled() const {
-  return may_lack_ || node_.store.equipped_at >= *confirmed_ ||
-         node_.index().ConfigAt(node_.commit).set_version < kSetVersion6;
+  return may_lack_ || node_.store.equipped_at >= *confirmed_;
 }
 
 void HealthMonitor::OnSnapshotInstalled() {

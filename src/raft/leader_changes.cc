@@ -226,7 +226,8 @@ void Leader::RaiseSetVersion() {
       continue;
     common = std::min(common, peer.profile().set_version);
   }
-  common = std::max(common, kSetVersion6);  // A member that reads less is refused.
+  // A member that reads less is refused, so the set need not wait to hear from it.
+  common = std::max(common, std::min(node_.options.set_version, kLeastSetVersion));
   if (common <= current.set_version) return;
   Config raised = current;
   raised.set_version = common;

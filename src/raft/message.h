@@ -46,7 +46,7 @@ struct VoteRequest {
   // In a force that the sender has taken over, the survivor that the operator asked. Its vote is
   // the proof that the operator still waits.
   std::optional<MemberId> sponsor;
-  std::optional<uint64_t> forced_at;  // See Election::ForcedAt. From set version 7 on.
+  std::optional<uint64_t> forced_at;  // See Election::ForcedAt.
 };
 
 struct CommittedEntry {
@@ -60,7 +60,7 @@ struct VoteReply {
   uint64_t candidate_nonce = 0;
   bool granted = false;
   bool other_seeds = false;  // Refused because the two would found different sets.
-  // The last that the voter knows of. From set version 7 on, and only if granted.
+  // The last that the voter knows of. Only if granted.
   std::optional<CommittedEntry> committed;
 };
 
@@ -70,7 +70,7 @@ struct Append {
   LogPoint previous;
   Position commit = 0;
   std::vector<Entry> entries;
-  std::optional<uint64_t> history_id;  // The fingerprint of `previous`. From set version 7 on.
+  std::optional<uint64_t> history_id;  // The fingerprint of `previous`.
 };
 
 struct AppendReply {
@@ -85,7 +85,7 @@ struct AppendRefusal {
   LogPoint committed;  // The sender cannot rewind past this. Of term 0 if it has diverged.
 };
 
-// Part of a heartbeat. Release 0.5.2 leaves it out until a new set has raised its version.
+// Part of a heartbeat.
 struct ApplyProgress {
   Position majority = 0;  // A majority of the voters have applied this.
   Position awaited = 0;   // Report each step of applying up to here, unasked.
@@ -102,7 +102,7 @@ struct Heartbeat {
   bool wants_profile = false;
   std::optional<ApplyProgress> apply;
   std::optional<uint64_t> history_id;  // As in Append, of `commit`. Only with `apply`.
-  // The voters in touch, fittest first. See succession.h. From set version 7 on.
+  // The voters in touch, fittest first. See succession.h.
   std::optional<std::vector<MemberId>> line;
 };
 

@@ -166,8 +166,7 @@ void Peer::SendHeartbeat(Heartbeat heartbeat, Position last_verify) {
     heartbeat.verify_position = std::max(progress_.verify_position, last_verify);
     heartbeat.verify_nonce = progress_.nonce;
   }
-  heartbeat.history_id = HistoryIdToSend(heartbeat.commit.position, /*if_unasked=*/false);
-  if (!heartbeat.history_id) heartbeat.line.reset();
+  heartbeat.history_id = node_.index().FingerprintAt(heartbeat.commit.position);
   node_.Send(id_, std::move(heartbeat));
 }
 
@@ -222,16 +221,8 @@ void Peer::Send(std::vector<Entry> entries, size_t bytes, bool probe) {
   next_ = next_ + entries.size();
   if (!entries.empty()) window_.Add(next_ - 1, bytes);
   commit_sent_ = node_.commit;
-  // As in Leader::Admits, a voter is taken for a current one until it answers.
   node_.Send(id_, Append{stream_, probe, previous, node_.commit, std::move(entries),
-                         HistoryIdToSend(previous.position, node_.config().IsVoter(id_))});
-}
-
-// An older binary could not read the message, and so would never send its profile.
-std::optional<uint64_t> Peer::HistoryIdToSend(Position position, bool if_unasked) const {
-  const bool reads = profile_.set_version == 0 ? if_unasked : ReadsSetVersion();
-  if (!reads || node_.config().set_version < kSetVersion7) return std::nullopt;
-  return node_.index().FingerprintAt(position);
+                         node_.index().FingerprintAt(previous.position)});
 }
 
 }  // namespace underway::raft

@@ -95,7 +95,6 @@ class Peer {
   void Receive(Position position);
   void Rewind(Position previous, uint64_t delay_ticks);
   void SendEntries();
-  std::optional<uint64_t> HistoryIdToSend(Position position, bool if_unasked) const;
   void Send(std::vector<Entry> entries, size_t bytes, bool probe = false);
 
   NodeState& node_;

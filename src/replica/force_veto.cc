@@ -62,9 +62,7 @@ bool ForceVeto::Counts(const MemberId& from, const raft::Message& message,
   }
   const MemberStatus* voter = tracker_.LastGossip(from);
   if (voter == nullptr || !voter->log_is_fresh) {
-    Log(from, fmt::format("the force waits for {} to say what its store holds. If it runs an "
-                          "earlier release, upgrade it",
-                          from));
+    Log(from, fmt::format("the force waits for {} to say what its store holds", from));
     return false;
   }
   const std::optional<Error> refusal = RefuseOtherHistory(log, *voter);

@@ -54,23 +54,10 @@ std::vector<raft::Entry> HistoryReader::Read(Position first, size_t max_bytes) t
   return Fetch(first, max_bytes, error);
 }
 
-bool HistoryReader::FollowsSameLeader(const MemberId& member) const {
-  const Status status = tracker_.status();
-  const auto found = std::ranges::find(status.members, member, &MemberStatus::id);
-  return found != status.members.end() && found->last_term == status.term &&
-         (found->state == State::kPrimary || found->state == State::kSecondary);
-}
-
 std::vector<raft::Entry> HistoryReader::ReadFrom(RemoteCheckpoints& source, uint64_t set_id,
                                                  Position first, size_t max_bytes) const {
   const uint64_t own_id = resources_.machine.HistoryIdAt(first);
-  RemoteCheckpoints::NamedHistory read;
-  try {
-    read = source.ReadNamedHistory(set_id, first, max_bytes);
-  } catch (const Error& error) {
-    if (error.code() != Code::kProtocolError || !FollowsSameLeader(source.peer())) throw;
-    read = {own_id, source.ReadHistory(set_id, first, max_bytes)};
-  }
+  RemoteCheckpoints::NamedHistory read = source.ReadNamedHistory(set_id, first, max_bytes);
   if (!read.entries.empty() && read.id != own_id) {
     Fail(Code::kChangeStreamHistoryLost, "its entry {} is of another history", first);
   }
@@ -82,7 +69,7 @@ std::vector<raft::Entry> HistoryReader::ReadFrom(RemoteCheckpoints& source, uint
 // Drivers give up for good when the history is lost, so that is said only if every member says so.
 std::vector<raft::Entry> HistoryReader::Fetch(Position first, size_t max_bytes, const Error& own) {
   const raft::Config config = resources_.node.status().config;
-  if (!config.founded() || config.set_version < kSetVersion7) throw Error(own);
+  if (!config.founded()) throw Error(own);
   std::vector<raft::Entry> entries;
   Error failure = own;
   const auto ask = [&](std::unique_ptr<RemoteCheckpoints> source) {

@@ -36,7 +36,6 @@ class HistoryReader {
   std::vector<raft::Entry> Fetch(Position first, size_t max_bytes, const Error& own);
   std::vector<raft::Entry> ReadFrom(RemoteCheckpoints& source, uint64_t set_id, Position first,
                                     size_t max_bytes) const;
-  bool FollowsSameLeader(const MemberId& member) const;
 
   Resources& resources_;
   const Handshake& handshake_;

@@ -11,15 +11,6 @@ namespace {
 // A quarter of an hour of writes. A member that is further behind is taken to be only that far.
 constexpr size_t kMostMarks = 4500;
 constexpr uint64_t kUnlimited = UINT64_MAX / 2;
-// What a member that does not call itself short of space has at least, above its flushes.
-constexpr uint64_t kLeastMarginBytes = 32 << 20;
-
-// Releases up to 0.6.0 say only whether they are short. Members usually have alike disks.
-Room Assumed(const MemberStatus& member, const Room& own) {
-  const uint64_t least = member.short_of_space ? 0 : kLeastMarginBytes;
-  return {std::max(own.writes, least), std::max(own.deletes, least),
-          std::max(own.copies, least / 2), std::min(own.applied, member.applied)};
-}
 
 }  // namespace
 
@@ -40,7 +31,7 @@ void MajorityRoom::Update(std::span<const MemberStatus> members, const MemberId&
   // With each member's room as the count at which it is used up.
   std::vector<MemberStatus> rooms, limits;
   for (const MemberStatus& member : members) {
-    Room room = member.id == self ? own : member.room.value_or(Assumed(member, own));
+    Room room = member.id == self ? own : member.room.value_or(own);
     rooms.push_back({.voter = member.voter, .reachable = member.reachable, .room = room});
     const uint64_t covered = CountedThrough(room.applied);
     room.writes = std::min(room.writes, kUnlimited) + covered;

@@ -97,17 +97,10 @@ bool Weakens(const raft::Config& config, const raft::MembershipChange& change) {
          });
 }
 
-void CheckWanted(const raft::Config& wanted, int set_version) {
+void CheckWanted(const raft::Config& wanted) {
   raft::CheckVoterCount(wanted.Voters().size(), /*spare=*/true);
   CheckAddresses(wanted.Ids());
   raft::CheckSizeAndPriorities(wanted);
-  const auto plain = [](const raft::ConfigMember& each) {
-    return each == raft::ConfigMember{each.id};
-  };
-  if (set_version < kSetVersion7 && !std::ranges::all_of(wanted.members, plain)) {
-    Fail(Code::kInvalidReplicaSetConfig,
-         "priority, votes, hidden and tags need every member to run release 0.6.0 or later");
-  }
 }
 
 void CheckRoomRemains(std::vector<MemberStatus> members, const MemberId& leaver) {
@@ -200,7 +193,7 @@ class ReachMembership {
 
  private:
   void Begin(const raft::Status& status) {
-    CheckWanted(wanted_, status.config.set_version);
+    CheckWanted(wanted_);
     if (version_ <= status.config.version) {
       Fail(Code::kNewReplicaSetConfigurationIncompatible, "the version must be greater than {}",
            status.config.version);

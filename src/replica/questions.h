@@ -1,7 +1,6 @@
 // Lets a leader ask the other members about their stores. What is asked is up to the layer above.
 //
-// Each question has a connection to itself until it is answered. Releases up to 0.6.0 refuse the
-// lane, and so count as members that cannot answer. Thread-safe.
+// Each question has a connection to itself until it is answered. Thread-safe.
 #pragma once
 
 #include <map>

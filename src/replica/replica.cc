@@ -88,7 +88,7 @@ std::optional<Error> Replica::RefusalToGrow() const {
 
 MajorityRoom& Replica::majority_room() { return driver_->tracker_.majority_room(); }
 
-int Replica::set_version() const { return std::max<int>(driver_->set_version_, kSetVersion6); }
+int Replica::set_version() const { return std::max<int>(driver_->set_version_, kLeastSetVersion); }
 
 void Replica::AwaitCommitted(Term term, Position position, Done done) {
   driver_->waits_.AwaitCommitted(term, position, std::move(done));

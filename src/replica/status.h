@@ -58,7 +58,7 @@ struct MemberStatus {
   uint64_t store_history_id = 0;  // As its store was at start.
   bool learner = false;           // It is meant to have no vote.
   raft::Placement placement;
-  std::optional<Room> room;  // Releases up to 0.6.0 do not say.
+  std::optional<Room> room;  // Empty if never heard from.
 };
 
 struct CatchUpProgress {

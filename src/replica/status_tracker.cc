@@ -27,15 +27,14 @@ auto Landmarks(const Status& status) {
                   status.founded_at, status.leaving);
 }
 
-// Later releases may add fields at the end. It throws for a release before 0.5.2, which sends
-// fewer.
+// Later releases may add fields at the end. It throws for a member that is too old.
 MemberStatus ReadGossip(Reader& reader, int64_t& wall_ms) {
   MemberStatus member{.state = reader.Fixed<State>(),
                       .durable = Position(reader.Varint()),
                       .applied = Position(reader.Varint()),
                       .heard = true,
                       .newest_format = static_cast<int>(reader.Varint())};
-  reader.Varint();
+  if (reader.Varint() < kLeastSetVersion) throw TooOld("it");
   member.spooled = Position(reader.Varint());
   for (uint64_t left = reader.Varint(); left > 0; --left)
     member.unheard.emplace_back(reader.Bytes());
@@ -46,17 +45,13 @@ MemberStatus ReadGossip(Reader& reader, int64_t& wall_ms) {
   wall_ms = reader.Fixed<int64_t>();
   member.clock_ahead_ms = wall_ms - WallMillis();
   member.last_unbounded_copy = reader.Varint();
-  reader.Varint();
+  reader.Varint();  // Unused.
   member.last_term = Term(reader.Varint());
   member.data_set_id = reader.Fixed<uint64_t>();
   member.failed_copies = reader.Varint();
-  for (uint64_t left = reader.Varint(); left > 0; --left) {
-    reader.Bytes();  // What release 0.5.2 passes on of other members.
-    reader.Fixed<State>();
-    for (int field = 0; field < 3; ++field) reader.Varint();
-  }
-  member.release = reader.done() ? kOldestPeerRelease : reader.Bytes();
-  if (!reader.done()) member.store_history_id = reader.Fixed<uint64_t>();
+  reader.Varint();  // Unused.
+  member.release = reader.Bytes();
+  member.store_history_id = reader.Fixed<uint64_t>();
   return member;
 }
 
@@ -64,7 +59,7 @@ MemberStatus ReadGossip(Reader& reader, int64_t& wall_ms) {
 // members' views of each other, their offset cancels and the delays remain.
 int64_t ReadRoundTrip(Reader& reader, const MemberId& self, const MemberStatus& sender) {
   int64_t millis = 0;
-  for (uint64_t left = reader.done() ? 0 : reader.Varint(); left > 0; --left) {
+  for (uint64_t left = reader.Varint(); left > 0; --left) {
     const bool own = reader.Bytes() == self;
     const auto ahead_ms = reader.Fixed<int64_t>();
     if (own) millis = -(ahead_ms + sender.clock_ahead_ms);
@@ -126,7 +121,7 @@ void StatusTracker::PutGossip(std::string& out) const {
   PutVarint(out, own_.member.durable.number());
   PutVarint(out, own_.member.applied.number());
   PutVarint(out, own_.member.newest_format);
-  PutVarint(out, options_.set_version);  // Nobody reads it here.
+  PutVarint(out, options_.set_version);
   PutVarint(out, own_.member.spooled.number());
   PutVarint(out, std::ranges::count(status_.members, false, &MemberStatus::reachable));
   for (const MemberStatus& member : status_.members) {
@@ -137,7 +132,7 @@ void StatusTracker::PutGossip(std::string& out) const {
             own_.member.short_of_space * kShortBit | own_.member.needs_standstill * kStandstillBit);
   PutFixed(out, WallMillis());
   PutVarint(out, own_.member.last_unbounded_copy);
-  PutVarint(out, 0);  // Only release 0.5.2 reads it.
+  PutVarint(out, 0);  // Unused, but release 0.6.1 expects it.
   PutVarint(out, own_.member.last_term.number());
   PutFixed(out, own_.member.data_set_id);
   PutVarint(out, own_.member.failed_copies);
@@ -170,8 +165,7 @@ void StatusTracker::OnGossip(const MemberId& from, std::string_view gossip) {
   try {
     member = ReadGossip(reader, wall_ms);
     round_trip_ms = ReadRoundTrip(reader, options_.self, member);
-    if (!reader.done()) member.room = Room{reader.Varint(), reader.Varint(), reader.Varint()};
-    if (!reader.done()) member.room->applied = Position(reader.Varint());
+    member.room = {reader.Varint(), reader.Varint(), reader.Varint(), Position(reader.Varint())};
   } catch (const Error&) {
     heard.too_old = true;
     return;

@@ -55,9 +55,9 @@ struct CollectionSchema {
   void ListUnfed(const CollectionSchema* earlier);
 };
 
-// How the catalog is stored. A change is written as parts, but a copy of the store needs the whole
-// catalog in one record, which every release reads. Beside a whole record alone, parts are stale.
-enum class CatalogForm : uint8_t { kWhole, kParts, kBoth };
+// How the catalog is stored. A change is written as parts, but a copy that an earlier release made
+// has the whole catalog in one record. Beside such a record, parts are stale.
+enum class CatalogForm : uint8_t { kWhole, kParts };
 
 struct Schema {
   void Put(const std::shared_ptr<const CollectionSchema>& collection);

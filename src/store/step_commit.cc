@@ -197,8 +197,7 @@ void Step::RecordCatalog() {
   } else {
     catalog::EncodeParts(before_->catalog(), catalog, set_part);
   }
-  SetRecord(records::kCatalogKey,
-            edits_->keep_catalog_whole ? catalog::Encode(catalog) : catalog::EncodeHead(catalog));
+  SetRecord(records::kCatalogKey, catalog::EncodeHead(catalog));
 }
 
 std::shared_ptr<const Schema> Step::NextSchema() const {
@@ -206,7 +205,7 @@ std::shared_ptr<const Schema> Step::NextSchema() const {
   auto schema = std::make_shared<Schema>(earlier);
   if (edits_->catalog) {
     schema->catalog = edits_->catalog;
-    schema->catalog_form = edits_->keep_catalog_whole ? CatalogForm::kBoth : CatalogForm::kParts;
+    schema->catalog_form = CatalogForm::kParts;
   }
   if (edits_->prefixes) schema->prefixes = *edits_->prefixes;
   if (edits_->garbage) schema->garbage = *edits_->garbage;

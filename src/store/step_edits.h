@@ -22,7 +22,6 @@ struct Step::Edits {
   std::shared_ptr<const catalog::Catalog> catalog;
   // Of the collections that `catalog` changes. Null for one that it drops.
   std::map<catalog::CollectionId, std::shared_ptr<const catalog::Collection>> definitions;
-  bool keep_catalog_whole = false;
   bool may_fill = false;
   std::map<catalog::CollectionId, Layout> layouts;
   std::optional<records::Prefixes> prefixes;

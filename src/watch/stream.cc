@@ -44,10 +44,8 @@ Stream::~Stream() { cache_->RemoveStream(); }
 
 void Stream::Start() {
   variables_ = expr::Variables::FromLet(spec_.let, SetMillis(), spec_.collator);
-  // A member of 0.6.0 would refuse the longer tokens.
-  const bool names_rest =
-      spec_.form.after == event::Image::kLookup && member_.replica().AllMembersRead(kSetVersion8);
-  stages_.emplace(spec_.pipeline, variables_, names_rest);
+  stages_.emplace(spec_.pipeline, variables_,
+                  /*names_rest=*/spec_.form.after == event::Image::kLookup);
   interest_ = Interest::Of(spec_.scope, spec_.form, stages_->first_filters());
   const store::Snapshot& now = SnapshotWith(0);
   replica::Replica& replica = member_.replica();

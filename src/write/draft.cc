@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "base/set_version.h"
 #include "bson/builder.h"
 #include "bson/key.h"
 #include "collation/collator.h"
@@ -230,7 +229,6 @@ void Draft::Merge(Edit&& edit) {
     claims_[ClaimSlot(claim.rule->index->id, claim.key)] = edit.id_key;
   }
   if (edit.sent) return;
-  if (!LogsDetails()) edit.details.clear();
   if (edit.order == 0) edit.order = static_cast<uint32_t>(edits_.size() + superseded_.size() + 1);
   bytes_ += std::max<size_t>({edit.bytes(), edit.old_bytes, edit.entry_bytes / kEntryDiscount});
   Edit* const earlier = FindEdit(edit.id_key);
@@ -242,16 +240,14 @@ void Draft::Merge(Edit&& edit) {
   // A request has one verb, so only an update can meet a document twice.
   CHECK(edit.kind == Kind::kUpdate);
   Edit& both = *earlier;
-  if (LogsDetails()) StageSuperseded(Superseded(both.document, both.details, both.order));
+  StageSuperseded(Superseded(both.document, both.details, both.order));
   both.order = edit.order;
   both.document = std::move(edit.document);
   both.patch.clear();
   both.details = std::move(edit.details);
 }
 
-void Draft::StageSuperseded(Edit edit) {
-  if (LogsDetails()) superseded_.push_back(std::move(edit));
-}
+void Draft::StageSuperseded(Edit edit) { superseded_.push_back(std::move(edit)); }
 
 std::vector<const Edit*> Draft::EditsInOrder() const {
   std::vector<const Edit*> all;
@@ -316,7 +312,7 @@ effect::Writes Draft::Describe() const {
 
 void Draft::DescribeIn(effect::Writes& writes) const {
   if (!edits_.empty()) writes.collection = collection_->definition().id;
-  if (LogsDetails()) writes.ns = basis_.ns;
+  writes.ns = basis_.ns;
   if (superseded_.empty()) {
     for (const Edit& edit : edits_) writes.writes.push_back(WriteOf(edit));
   } else {
@@ -367,16 +363,11 @@ Submission Draft::Seal() {
 
 Sequenced Draft::SubmitTogether(std::deque<Draft>& drafts, std::string_view session,
                                 int64_t txn_number, const EventsAhead& events) {
-  effect::Transaction transaction;
-  if (drafts.front().LogsDetails()) {
-    transaction = {DescribeInOrder(drafts),
-                   session,
-                   txn_number,
-                   events.positions(),
-                   {events.namespaces().begin(), events.namespaces().end()}};
-  } else {
-    for (const Draft& draft : drafts) transaction.parts.push_back(draft.Describe());
-  }
+  effect::Transaction transaction{DescribeInOrder(drafts),
+                                  session,
+                                  txn_number,
+                                  events.positions(),
+                                  {events.namespaces().begin(), events.namespaces().end()}};
   effect::Entry entry{.body = std::move(transaction)};
   std::string payload = effect::Encode(entry);
   // Old fields only save apply a read, and the limits of a transaction bound all the rest.

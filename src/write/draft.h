@@ -101,7 +101,6 @@ class Draft {
   IndexLenders::Answers Borrow(std::span<const Claim* const> claims);
   Edit* FindEdit(std::string_view id_key);
   void Merge(Edit&& edit);
-  bool LogsDetails() const { return basis_.set_version >= kSetVersion7; }
   std::vector<const Edit*> EditsInOrder() const;
   effect::Writes Describe() const;
   void DescribeIn(effect::Writes& writes) const;

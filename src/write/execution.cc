@@ -5,7 +5,6 @@
 
 #include "base/coding.h"
 #include "base/metrics.h"
-#include "base/set_version.h"
 #include "write/lane.h"
 #include "write/sessions/shared_numbers.h"
 #include "write/statements/statement_record.h"
@@ -37,45 +36,6 @@ size_t BytesInReply(const StatementResult& result) {
   return result.error   ? kBareWriteErrorBytes
          : id.missing() ? 0
                         : kUpsertedBytes + id.bytes().size();
-}
-
-// Release 0.5.2 fails on a failing branch of such an expression, though another branch decides.
-bool IsAlternatives(bson::Value expression) {
-  if (!expression.is(bson::Type::kDocument) || expression.AsView().empty()) return false;
-  const auto [name, operands] = expression.AsView().front();
-  return name == "$or" ||
-         (name == "$and" && operands.is(bson::Type::kArray) &&
-          std::ranges::any_of(operands.AsView(), IsAlternatives, &bson::Element::value));
-}
-
-// An operator within `value` that release 0.5.2 lacks, or nothing. $text needs an index that it
-// lacks too.
-std::string_view NewOperatorIn(bson::Value value) {
-  constexpr std::string_view kNames[] = {"$jsonSchema", "$stdDevPop",  "$stdDevSamp",
-                                         "$median",     "$percentile", "$firstN",
-                                         "$lastN",      "$minN",       "$maxN"};
-  if (!value.is(bson::Type::kDocument) && !value.is(bson::Type::kArray)) return {};
-  for (const bson::Element& field : value.AsView()) {
-    if (std::ranges::count(kNames, field.name) != 0) return field.name;
-    if (field.name == "$expr" && IsAlternatives(field.value)) return "$or at the top of $expr";
-    if (const std::string_view name = NewOperatorIn(field.value); !name.empty()) return name;
-  }
-  return {};
-}
-
-// A leader of that release would abort such a job, or resume it without its collation or limit.
-std::optional<Error> RefusalInMixedSet(const Action& action, const Request& request) {
-  const Statement& statement = action.statement();
-  std::string_view feature = action.collator() != nullptr ? "a collation" : "";
-  if (request.docs_per_second != 0) feature = "a limit";
-  for (const bson::Value part :
-       {statement.filter.AsDocument(), statement.update, statement.array_filters.AsArray()}) {
-    if (feature.empty()) feature = NewOperatorIn(part);
-  }
-  if (feature.empty()) return std::nullopt;
-  return Error(
-      Code::kIllegalOperation,
-      fmt::format("a job with {} needs every member to run release 0.6.0 or later", feature));
 }
 
 }  // namespace
@@ -540,9 +500,6 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
     throw Wait{outcome_.position, "the set is overloaded"};
   }
   if (!fits) error = RefusalOfJob();
-  if (!fits && !error && draft.basis().set_version < kSetVersion7) {
-    error = RefusalInMixedSet(*planned.action, request_);
-  }
   if (error) {
     selection.reset();
     // The scan may have been long, and the error stands whatever has been logged since.

@@ -92,8 +92,7 @@ size_t Lane::RunEntry(Span writes) {
   }
   absl::InlinedVector<Draft*, kWritesPerEntry> parts;
   Writes staged;
-  writes = writes.first(
-      std::min(writes.size(), lender->basis().set_version >= kSetVersion7 ? kWritesPerEntry : 1));
+  writes = writes.first(std::min(writes.size(), kWritesPerEntry));
   staged.reserve(writes.size());
   absl::FixedArray<std::optional<Draft>, kWritesPerEntry> drafts(writes.size());
   size_t count = 0;

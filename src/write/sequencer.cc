@@ -138,13 +138,11 @@ Position Sequencer::Log(Term term, std::string payload, std::span<const std::str
   return Redefine(Propose(std::move(payload)), redefined);
 }
 
-Position Sequencer::LogChange(Term term, effect::Entry entry,
+Position Sequencer::LogChange(Term term, const effect::Entry& entry,
                               std::span<const std::string> redefined) {
   const std::lock_guard lock(mutex_);
   Enter(term);
-  if (!stamps_) entry.outcome.clear();
-  if (stamps_ && Setback(replica_.clock(), stamp_))
-    Propose(effect::Encode({.body = effect::Tick{}}));
+  if (Setback(replica_.clock(), stamp_)) Propose(effect::Encode({.body = effect::Tick{}}));
   return Redefine(Propose(effect::Encode(entry)), redefined);
 }
 
@@ -175,7 +173,6 @@ bool Sequencer::Leads(Term term) const {
 
 // A term becomes writable only when all earlier entries are applied, so it starts afresh.
 void Sequencer::Enter(Term term) {
-  stamps_ = replica_.AllMembersRead(kSetVersion7);
   if (Leads(term)) return;
   if (term == 0 || term != replica_.WritableTerm()) throw NotPrimaryError();
   timestamps_.TakeOver(*store_.Current());
@@ -219,7 +216,6 @@ Position Sequencer::Propose(std::string payload) {
     Fail(Code::kBSONObjectTooLarge, "the write would log over {} MiB at once",
          replica::kMaxPayloadBytes >> 20);
   }
-  if (!stamps_) return Append(std::move(payload));
   const replica::MajorityClock& clock = replica_.clock();
   const auto now = replica::LocalTime::Now();
   if (clock.known()) {
@@ -273,8 +269,6 @@ Verdict Sequencer::Judge(const Basis& basis, const Submission& submission) const
   const Position position = basis.snapshot->position();
   if (floor_ > position) return Verdict::kOutrun;
   if (RedefinedAt(basis.ns) > position) return Verdict::kRedefined;
-  if (stamps_ && basis.set_version < kSetVersion7)
-    return Verdict::kRedefined;  // It has no details.
   if (Changed(submission.reads)) return Verdict::kConflict;
   if (submission.batch && HoldsBack(submission.batch->collection, submission.feed)) {
     return Verdict::kHeldBack;

@@ -46,7 +46,7 @@ struct Basis {
   std::string_view ns;
   std::shared_ptr<const store::Snapshot> snapshot;
   std::shared_ptr<const Rules> rules;  // Null if there is no such collection.
-  int set_version = 1;                 // The newest that every member reads.
+  int set_version = kLeastSetVersion;  // The newest that every member reads.
 
   catalog::CollectionId collection() const { return rules ? rules->collection().id : 0; }
 };
@@ -116,8 +116,8 @@ class Sequencer {
   // Logs an entry that reads no document. Writes to or by `redefined` wait until it is applied,
   // so that their snapshots always hold the definition in force.
   Position Log(Term term, std::string payload, std::span<const std::string> redefined = {});
-  // The same for a catalog change, which is logged without its outcome before set version 7.
-  Position LogChange(Term term, effect::Entry entry, std::span<const std::string> redefined);
+  // The same for a catalog change.
+  Position LogChange(Term term, const effect::Entry& entry, std::span<const std::string> redefined);
 
   // Logs effect::Tick if the clock has left the last entry behind. Throws as Log does.
   void Tick(Term term);
@@ -164,7 +164,6 @@ class Sequencer {
   std::optional<int64_t> setback_ms_;  // Of the last entry of this term.
   Stamp stamp_;                        // Of the last entry in the log.
   int64_t stamped_at_ms_ = 0;          // By the steady clock: when that was, or this term began.
-  bool stamps_ = false;                // Whether the set has version 7, as of the last Enter.
   Position floor_ = 0;                 // The tail holds every entry after this.
   Position redefined_through_ = 0;     // No user has changed after this.
   Tail tail_;

@@ -1,6 +1,6 @@
 // Keeps the timestamps of $currentDate growing from one leader to the next. Not thread-safe.
 //
-// Invariant: from set version 6, a record with its second precedes each timestamp in the log, and
+// Invariant: a record with its second precedes each timestamp in the log, and
 // a leader gives only timestamps of later seconds than the record that it found.
 #pragma once
 

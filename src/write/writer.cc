@@ -18,7 +18,7 @@ void Tick(Services& services) {
   const replica::Replica& replica = services.replica;
   DropStrayPieces(services);
   const Term term = replica.WritableTerm();
-  if (term == 0 || !replica.AllMembersRead(kSetVersion7) || replica.RefusalToGrow()) return;
+  if (term == 0 || replica.RefusalToGrow()) return;
   try {
     services.sequencer.Tick(term);
   } catch (const Wait& wait) {

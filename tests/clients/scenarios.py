@@ -13,10 +13,11 @@ from pathlib import Path
 
 import pytest
 from bson import Binary, Decimal128, Int64
-from harness import BINARY, TIMEOUT
+from harness import TIMEOUT
 from known_bugs import known_bug
 from locked_set import make_locked_set, root_uri
 from nemesis import Network
+from old_volumes import direct_uri, old_member
 
 HERE = Path(__file__).parent
 # mongosh must contact nothing but the set.
@@ -239,21 +240,17 @@ def test_the_manuals_restore_keeps_indexes_and_invalid_documents(make_set, tmp_p
     assert target.client.shop.command("usersInfo")["users"]
 
 
-def test_a_dump_that_would_lack_an_old_collection_of_config_fails(make_set, older, tmp_path):
+def test_a_dump_that_would_lack_an_old_collection_of_config_fails(make_set, tmp_path):
     """KB725"""
-    members = make_set(1, start=False)
-    [member] = members.members
-    member.binary = older
-    members.start().client.config.settings2.insert_one({})
-    member.stop()
-    member.binary = BINARY
-    members.start()
-    command = ("mongodump", "--uri", members.uri + "&appName=nightly", "--out", tmp_path / "dump")
+    member = old_member(make_set, "reserved", tmp_path).set.start().members[0]
+    member.client.config.settings.drop()
+    uri = direct_uri(member) + "&appName=nightly"
+    command = ("mongodump", "--uri", uri, "--out", tmp_path / "dump")
     dump = subprocess.run(command, capture_output=True, timeout=TIMEOUT)
     assert dump.returncode != 0 and b"config.settings2" in dump.stderr
     run(*command, "--db=config")
     assert (tmp_path / "dump" / "config" / "settings2.bson").exists()
-    members.client.admin.command("renameCollection", "config.settings2", to="shop.settings2")
+    member.client.admin.command("renameCollection", "config.settings2", to="shop.settings2")
     run(*command)
     assert (tmp_path / "dump" / "shop" / "settings2.bson").exists()
 

@@ -2,7 +2,6 @@
 
 from driver_tools import ready_indexes
 from harness import wait_until
-from job_tools import Job, make_leader
 from known_bugs import known_bug
 from limits.test_old_costly_entries import start_old, upgrade
 from queries.test_pages_after_jobs import (
@@ -41,19 +40,3 @@ def test_members_have_one_order_after_an_upgrade(make_set, release_0_6_0):
     )
     wait_until(lambda: "amount" in ready_indexes(late.client.shop.c), "the late build")
     assert_one_order(upgrade(members, lambda member: member.stop()))
-
-
-@known_bug("KB1688", "a member of release 0.6.0 keeps the mark of an array that the others forget")
-def test_members_have_one_order_after_an_abort_in_a_mixed_set(make_set, release_0_6_0):
-    members = make_set(3, start=False)
-    members.members[2].binary = release_0_6_0
-    c = members.start().client.shop.c
-    make_leader(members, members.members[0])
-    c.database.command("create", "c", storageFormat=2, clusterBy="firm")
-    c.insert_many({"_id": n, "firm": 1 if n < 6 else 9} for n in range(3000))
-    c.insert_one({"_id": "draft", "firm": [7]})
-    c.delete_one({"_id": "draft"})
-    job = Job(members, c.database.command("migrate", "c", to=1, docsPerSecond=1)["jobId"])
-    job.control("abort")
-    job.await_end("aborted")
-    assert_one_order(members, {"firm": {"$lt": 5}}, sort=[("firm", -1)])

@@ -1,14 +1,13 @@
 """A member serves from a directory that nothing shows to be the wrong one."""
 
-import json
 import shutil
 import subprocess
 from pathlib import Path
 
-from backup_tools import set_origin
-from harness import BINARY, underway, wait_until
+from harness import BINARY, wait_until
 from known_bugs import known_bug
 from old_directories import FLAGS, unpack
+from old_volumes import volume
 from replica_tools import status
 
 
@@ -60,32 +59,11 @@ def test_an_old_log_is_not_replayed_onto_another_sets_old_store(make_set, tmp_pa
     assert not served
 
 
-def backups_at_one_position(make_set, binary, folder):
-    """Of two sets, whose only notes differ. An idle set of release 0.5.2 logs nothing."""
-    sets = {folder / name: make_set(1, start=False) for name in "ab"}
-    for path, each in sets.items():
-        each.members[0].binary = binary
-        each.start().client.shop.notes.insert_one({"_id": path.name})
-
-    def back_up(path):
-        shutil.rmtree(path, ignore_errors=True)
-        result = underway("backup", path, "--json", "--uri", sets[path].uri)
-        return json.loads(result.stdout)["position"]
-
-    def level():
-        positions = {path: back_up(path) for path in sets}
-        sets[min(sets, key=positions.get)].client.shop.notes.update_one({}, {"$inc": {"n": 1}})
-        return len(set(positions.values())) == 1
-
-    wait_until(level, "two backups at one position")
-    return list(sets)
-
-
 @known_bug("KB412", "a member that an older release let in on other data is never found out")
 def test_an_upgrade_finds_a_member_that_joined_on_another_backup(make_set, older, tmp_path):
-    backups = backups_at_one_position(make_set, older, tmp_path)
-    # Release 0.5.2 tells backups apart by this file, so it is now as blind as 0.5.0 was.
-    set_origin(backups[1], (backups[0] / "ORIGIN").read_text())
+    backups = [volume(name, tmp_path) for name in ("backup a", "backup b")]
+    # Only this file tells such backups apart, so the release is now as blind as 0.5.0 was.
+    shutil.copy(backups[0] / "ORIGIN", backups[1] / "ORIGIN")
     members = make_set(2, start=False)
     for member, backup in zip(members.members, backups, strict=True):
         member.binary = older

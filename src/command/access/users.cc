@@ -95,16 +95,6 @@ void AwaitFollowers(Call& call, Deadline give_up) {
 }
 
 bson::Document RecordOf(const Call& call, const User& user) {
-  for (const Role& role : user.roles) {
-    if (call.member().replica().AllMembersRead(role.set_version)) continue;
-    Fail(Code::kRoleNotFound, "the role {} needs every member to be upgraded first", role.name);
-  }
-  if (!user.extras.view().empty() && !call.member().replica().AllMembersRead(kSetVersion8)) {
-    Fail(Code::kNotImplemented,
-         "the user {} has customData or a role that Underway lacks, which needs every member to be "
-         "upgraded first",
-         user.name);
-  }
   AuditRoles(call, user);
   return user.Encode();
 }
@@ -144,15 +134,10 @@ void CheckUserCount(size_t count) {
   if (count > kMaxUsers) Fail(Code::kIllegalOperation, "a set has at most {} users", kMaxUsers);
 }
 
-std::string NewUserId(const Call& call) {
-  const bool all_mark_dumps = call.member().replica().AllMembersRead(kSetVersion8);
-  return all_mark_dumps ? auth::RandomUserId() : auth::RandomUserIdOfUnderway();
-}
-
 void AddUser(Call& call, bool first) {
   User user{.database = std::string(call.request().database),
             .name = std::string(ToString(call.request().body.front())),
-            .uuid = NewUserId(call),
+            .uuid = auth::RandomUserId(),
             .roles = ParseRoles(call)};
   const size_t users = call.snapshot()->catalog().users.size();
   if (!first) RequireControl(call, user);
@@ -316,36 +301,6 @@ DumpedUsers ReadDumped(const store::CollectionView* users, const store::Collecti
   return {.error = error};
 }
 
-void SetEachUser(Call& call, const std::shared_ptr<std::vector<catalog::SetUser>>& changes,
-                 size_t next = 0) {
-  if (next + 1 == changes->size()) return ChangeUsers(call, changes->back());
-  ChangeCatalog(call, (*changes)[next], [=](Call& call, const catalog::Applied& /*applied*/) {
-    SetEachUser(call, changes, next + 1);
-  });
-}
-
-// Before set version 8 each change is an entry of its own, and a failover can cut them short. Only
-// a mirror may make several, since it repeats them. Then drops come after the users that replace
-// them, and the caller's change comes last, since the others are checked against its roles.
-void SetUsers(Call& call, std::vector<catalog::SetUser> changes, const std::string& caller) {
-  if (call.member().replica().AllMembersRead(kSetVersion8)) {
-    return ChangeUsers(call, catalog::SetUsers{std::move(changes)});
-  }
-  const auto differs = [](const catalog::SetUser& change) {
-    return change.record != change.expected;
-  };
-  if (!call.arguments().Has("users") && std::ranges::count_if(changes, differs) > 1) {
-    Fail(Code::kNotImplemented,
-         "no user was restored: changing several at once needs every member to be upgraded first. "
-         "{}",
-         kRestoreWithoutUsers);
-  }
-  std::ranges::stable_sort(changes, {}, [&](const catalog::SetUser& change) {
-    return std::pair(change.id == caller, !change.record);
-  });
-  SetEachUser(call, std::make_shared<std::vector<catalog::SetUser>>(std::move(changes)));
-}
-
 // That none are staged does not show that the dump has none.
 void RequireEmptyDump(Call& call) {
   if (call.service().users().staged().NoneSinceListing(call.member().replica().WritableTerm(),
@@ -400,12 +355,12 @@ void MergeUsers(Call& call, DumpedUsers dumped) {
   }
   CheckUserCount(kept + dumped.by_id.size());
   for (auto& [id, user] : dumped.by_id) {
-    user.uuid = NewUserId(call);
+    user.uuid = auth::RandomUserId();
     changes.push_back({.id = id, .record = RecordOf(call, user)});
   }
   if (changes.empty()) return;
   if (has_none) RequireEmptyDump(call);
-  SetUsers(call, std::move(changes), caller);
+  ChangeUsers(call, catalog::SetUsers{std::move(changes)});
 }
 
 // mongorestore puts a dump's users and roles into two collections, and then sends this. A mirror

@@ -22,9 +22,10 @@ constexpr size_t kMaxStages = 1000;
 constexpr auto kDefaultWait = std::chrono::milliseconds(1000);
 
 void RequireEvents(const Call& call) {
-  // A stream begins at the store, which may be behind the entry that raised the set version.
+  // A stream begins at the store, and a follower's may be behind the entry that raised the set
+  // version.
   if (call.member().store().Current()->history().id != 0) return;
-  Fail(Code::kIllegalOperation, "change streams need every member to run release 0.6.0 or later");
+  Fail(Code::kNotPrimaryOrSecondary, "this member has not caught up with the set");
 }
 
 watch::Scope ScopeOf(const Request& request, bool whole_set) {

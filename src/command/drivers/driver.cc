@@ -23,8 +23,6 @@ Driver Driver::FromHandshake(bson::View hello) {
                 .asks_for_backpressure = !hello["backpressure"].missing()};
   driver.backs_off = name.empty() || driver.asks_for_backpressure;
   driver.needs_long_notice = !driver.backs_off && name != "underway";
-  driver.drops_placements =
-      name == "underway" && ClientField(hello, "driver", "version").starts_with("0.5.");
   driver.is_mongodump = ClientField(hello, "application", "name") == "mongodump";
   driver.announces_login =
       !hello["saslSupportedMechs"].missing() || !hello["speculativeAuthenticate"].missing();

@@ -24,8 +24,6 @@ struct Driver {
   // Older drivers cannot be asked to send a write again that met a handover. Underway's own client
   // needs no asking.
   bool needs_long_notice = false;
-  // The command line of release 0.5 sends a configuration back with its hosts alone.
-  bool drops_placements = false;
   // By its default name. It passes over the databases config and local without a word.
   bool is_mongodump = false;
 

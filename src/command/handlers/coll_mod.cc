@@ -177,9 +177,6 @@ void ModifyChecked(Call& call) {
   if (arguments.Has("viewOn") || arguments.Has("pipeline")) {
     Fail(Code::kInvalidOptions, "{} is not a view", ns);
   }
-  for (const char* option : {"validationLevel", "validationAction"}) {
-    if (arguments.Has(option)) RequireSetVersion7(call, option);
-  }
   catalog::SetOptions options{ns, ParseKeepsImages(call), ParseValidation(call)};
   if (options.keeps_images || options.validation) {
     if (arguments.Has("index") || arguments.Flag("dryRun")) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/set_version.h"
 #include "collation/spec.h"
 #include "expr/caseless_ranges.h"
 #include "expr/regex.h"
@@ -18,13 +17,7 @@ constexpr size_t kMaxDefinitionBytes = 256 << 10;
 
 }  // namespace
 
-void RequireSetVersion7(const Call& call, std::string_view feature) {
-  if (call.member().replica().AllMembersRead(kSetVersion7)) return;
-  Fail(Code::kIllegalOperation, "{} needs every member to run release 0.6.0 or later", feature);
-}
-
-void CheckDefinition(const Call& call, const bson::Element& definition) {
-  RequireSetVersion7(call, "a validator or a view");
+void CheckDefinition(const bson::Element& definition) {
   if (definition.value.bytes().size() > kMaxDefinitionBytes) {
     Fail(Code::kBadValue, "'{}' may take {} KiB", definition.name, kMaxDefinitionBytes >> 10);
   }
@@ -35,7 +28,7 @@ void CheckDefinition(const Call& call, const bson::Element& definition) {
 
 void CheckValidator(Call& call) {
   if (!call.arguments().Has("validator")) return;
-  CheckDefinition(call, call.arguments()["validator"]);
+  CheckDefinition(call.arguments()["validator"]);
   expr::CheckNewPatterns(call.arguments().Document("validator"));
   expr::Regex::Group patterns;
   filter::Filter::Parse(call.arguments().Document("validator"));
@@ -60,22 +53,17 @@ std::optional<bson::Document> ParseValidation(const Call& call) {
   add("validationLevel", {"strict", "moderate", "off"});
   add("validationAction", {"error", "warn"});
   bson::Document options = builder.Finish();
-  // A set that cannot have a validator yet has no use for its level and action, which dumps hold.
-  if (options.empty() || !call.member().replica().AllMembersRead(kSetVersion7)) return std::nullopt;
+  if (options.empty()) return std::nullopt;
   return options;
 }
 
 const collation::Collator* ParseCollation(const Call& call) {
-  const collation::Collator* const collator =
-      collation::Parse(call.arguments().Document("collation"));
-  if (collator != nullptr) RequireSetVersion7(call, "a default collation");
-  return collator;
+  return collation::Parse(call.arguments().Document("collation"));
 }
 
 std::optional<bool> ParseKeepsImages(const Call& call) {
   constexpr std::string_view kName = "changeStreamPreAndPostImages";
   if (!call.arguments().Has(kName)) return std::nullopt;
-  RequireSetVersion7(call, kName);
   return ToBool(Arguments(kName, call.arguments().Document(kName), {"enabled"})["enabled"]);
 }
 

@@ -9,10 +9,8 @@
 
 namespace underway::command {
 
-void RequireSetVersion7(const Call& call, std::string_view feature);
-
 // For a validator or a view's pipeline, which every member will keep and list.
-void CheckDefinition(const Call& call, const bson::Element& definition);
+void CheckDefinition(const bson::Element& definition);
 
 // Of the command's `validator`, if any. It may be long: see Call::CheckThen.
 void CheckValidator(Call& call);

@@ -84,7 +84,6 @@ void Rename(Call& call) {
   catalog::RenameCollection change{WritableNamespace(call, call.request().body.front()),
                                    WritableNamespace(call, call.arguments()["to"]),
                                    call.arguments().Flag("dropTarget"), /*leaves_errors=*/true};
-  RequireSetVersion7(call, "renameCollection");
   ChangeCatalog(call, std::move(change));
 }
 

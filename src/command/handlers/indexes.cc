@@ -45,8 +45,7 @@ std::vector<catalog::IndexSpec> ParseSpecs(const Call& call, const collation::Co
     specs.push_back(index::ParseSpec(
         ToDocument(definition), call.arguments().Flag("ignoreUnknownIndexOptions"), inherited));
     catalog::IndexSpec& spec = specs.back();
-    spec.keeps_marks = call.member().replica().AllMembersRead(kSetVersion7);
-    if (!spec.text.empty()) RequireSetVersion7(call, "a text index");
+    spec.keeps_marks = true;
     // The catalog takes any index with this key for the one that every collection has.
     if (!index::SameKeyPattern(spec.key, IdIndexDefinition()["key"].AsView())) continue;
     if (spec.collator != inherited) {
@@ -206,9 +205,6 @@ void CreateIndexes(Call& call) {
   const collation::Collator* const inherited =
       aggregate::DefaultCollator(call.snapshot()->catalog(), ns);
   std::vector<catalog::IndexSpec> specs = ParseSpecs(call, inherited);
-  if (std::ranges::any_of(specs, &catalog::IndexSpec::collator)) {
-    RequireSetVersion7(call, "an index with a collation");
-  }
   const int64_t rate = call.arguments().Count("docsPerSecond").value_or(0);
   CheckText(call.arguments()["indexes"]);
   const catalog::Collection* existing = call.snapshot()->catalog().Find(ns);
@@ -225,8 +221,7 @@ void CreateIndexes(Call& call) {
   if (call.arguments().Flag("replace")) {
     if (specs.size() != 1) Fail(Code::kBadValue, "replace takes one index");
     replaces = !RepeatsReplacement(call, existing, specs.front(), quorum);
-    const bool awaited =
-        call.arguments().Flag("wait", true) && call.member().replica().AllMembersRead(kSetVersion8);
+    const bool awaited = call.arguments().Flag("wait", true);
     if (replaces) change = catalog::ReplaceIndex{ns, specs.front(), rate, awaited};
     if (call.arguments().Flag("asIs")) precondition = HasDefinition(ns, specs.front());
   } else if (call.arguments().Flag("asIs")) {

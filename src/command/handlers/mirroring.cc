@@ -101,9 +101,8 @@ write::Precondition HasEpoch(const Call& call, const std::string& name) {
 }
 
 void SetWriteBlock(Call& call) {
-  RequireSetVersion7(call, "a write block");
   const bson::Element definition = call.request().body.front();
-  CheckDefinition(call, definition);
+  CheckDefinition(definition);
   const Arguments known(definition.name, ToDocument(definition),
                         {"name", "epoch", "scope", "incoming", "limitMS"});
   const Arguments scope("scope", known.Document("scope"), {"db", "except", "where"});

@@ -138,13 +138,6 @@ void Reconfig(Call& call) {
     return replica.Force(wanted.Ids(), call.AwaitSuccess(nothing));
   }
   if (replica.WritableTerm() == 0) throw NotPrimaryError();
-  const auto is_placed = [](const replica::MemberStatus& member) {
-    return member.placement != raft::Placement();
-  };
-  if (call.client().driver.drops_placements && std::ranges::any_of(status.members, is_placed)) {
-    Fail(Code::kNewReplicaSetConfigurationIncompatible,
-         "this command would reset the members' votes, priorities and tags: upgrade it");
-  }
   const uint64_t version = std::max<int64_t>(0, ToInteger(config["version"]));
   if (LeavesTooFewEnforcers(call, wanted.Voters())) {
     if (Clock::now() < call.started() + kEnforcersPatience) {

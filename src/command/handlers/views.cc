@@ -30,7 +30,7 @@ void DefineView(Call& call, std::optional<bson::Document> old) {
   catalog::CheckNamespace(request.NamespaceOf(source));
   const bson::Element pipeline = option("pipeline");
   const bson::View stages = pipeline.value.missing() ? bson::View() : ToArray(pipeline);
-  CheckDefinition(call, pipeline);
+  CheckDefinition(pipeline);
   if (call.arguments().Has("pipeline")) {
     expr::CheckNewPatterns(stages);
   } else {

@@ -4,7 +4,6 @@
 #include <future>
 
 #include "base/coding.h"
-#include "base/set_version.h"
 #include "catalog/unfinished_output.h"
 #include "command/access/users.h"
 #include "command/handlers/writes.h"
@@ -114,17 +113,10 @@ catalog::Applied OutputWriter::Change(const catalog::Change& change,
 std::string OutputWriter::CreateUnfinished(const catalog::CreateCollection& like) {
   op_.Check();
   const auto ns = std::make_shared<std::string>();
-  // A leader of release 0.6.0 would not know that name for a result's.
-  const bool names_destination = member_.replica().AllMembersRead(kSetVersion8);
   const auto choose = [=, term = term_, caller = caller_](const catalog::Catalog& catalog) {
     catalog::CreateCollection create = like;
     create.output_owner = OutputOwner(term);
-    catalog::UnfinishedOutput output{term, catalog.next_id};
-    const auto leaves_it_out = [&](const auto& block) {
-      return block.second.scope.except.contains(like.ns);
-    };
-    if (names_destination || std::ranges::any_of(catalog.write_blocks, leaves_it_out))
-      output.destination = Checksum(like.ns);
+    const catalog::UnfinishedOutput output{term, catalog.next_id, Checksum(like.ns)};
     create.ns = fmt::format("{}.{}", DatabaseOf(like.ns), output.Name());
     CheckAllowed(catalog, create, caller.get());
     if (catalog.Find(create.ns) != nullptr)

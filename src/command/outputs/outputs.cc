@@ -4,7 +4,6 @@
 
 #include "aggregate/pipeline.h"
 #include "aggregate/views.h"
-#include "base/set_version.h"
 #include "collation/spec.h"
 #include "command/access/trusted_collections.h"
 #include "command/cursors/batches.h"
@@ -281,7 +280,6 @@ Task Parse(Call& call) {
                                                           : auth::Level::kEdit,
                DatabaseOf(task.into));
   RequireChangeOfTrusted(call, task.into);
-  RequireSetVersion7(call, stage.name);
   if (task.merges) ParseMerge(stage, task.pipeline);
   return task;
 }
@@ -364,10 +362,6 @@ void Outputs::Run(Call& call) {
 void Outputs::RunAsJob(Call& call) {
   Admit(call);
   const auto task = std::make_shared<const Task>(Parse(call));
-  if (!member_.replica().AllMembersRead(kSetVersion8)) {
-    Fail(Code::kIllegalOperation, "$merge with {} needs every member to run release 0.6.1 or later",
-         write::kRunAsJob);
-  }
   write::StatementTurns& open = member_.writer().statement_turns();
   const ListingFence::OpenRequest request{
       .ns = task->into, .started_ms = SetMillis(), .merges = true};

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "apply/pins.h"
-#include "base/set_version.h"
 #include "runtime/disk_ledger.h"
 #include "store/store.h"
 
@@ -83,7 +82,7 @@ bool SecondCopyRunsOut(const store::Snapshot& snapshot, uint64_t room) {
 
 }  // namespace
 
-bool StepAside::Update(const replica::Status& status, bool can_read, int set_version, bool wanted) {
+bool StepAside::Update(const replica::Status& status, bool can_read, bool wanted) {
   const std::set<MemberId> holders = store_.Current()->catalog().aside;
   const bool defers = DefersWrites(*store_.Current());
   const Census census(status, holders);
@@ -96,8 +95,7 @@ bool StepAside::Update(const replica::Status& status, bool can_read, int set_ver
   const bool needed = now > led_at_ + kLasting;
   const bool missed = needed || now > spared_at_ + kLasting;
   Standing next{
-      .new_layouts = set_version >= kSetVersion7,
-      .may_ask = census.voters != 0 && !too_few && set_version >= kSetVersion7,
+      .may_ask = census.voters != 0 && !too_few,
       .has_turn = !too_few && !missed && (!census.self_votes || holders.contains(status.self)),
       // Without a leader, the copies may be waiting for this member.
       .majority_whole =

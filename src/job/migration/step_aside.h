@@ -28,7 +28,7 @@ class StepAside {
       : store_(store), is_copied_(std::move(is_copied)), pins_(pins) {}
 
   // Returns whether the standing has changed. One thread at a time.
-  bool Update(const replica::Status& status, bool can_read, int set_version, bool wanted);
+  bool Update(const replica::Status& status, bool can_read, bool wanted);
   Standing standing() const;
 
  private:

@@ -23,10 +23,9 @@ enum class Verb : uint8_t {
   kReadLog = 3,
   kClose = 4,
   kReadCommitted = 5,
-  kRecheck = 6,           // Only advice, so it may go to a release before 0.5, which refuses it.
-  kJobsLeft = 7,          // Likewise.
-  kReadHistory = 8,       // From set version 7.
-  kReadNamedHistory = 9,  // Likewise, after the entries' history id. Release 0.6.0 refuses it.
+  kRecheck = 6,
+  kJobsLeft = 7,
+  kReadNamedHistory = 9,  // 8 is retired.
 };
 
 // A request is a verb and three numbers. An answer is its body, an error code or 0, and a checksum.
@@ -117,11 +116,6 @@ std::string Answer(std::string_view request, const MemberId& receiver, Checkpoin
     case Verb::kReadCommitted:
       CheckSet(first, resources.node.status());
       log::PutEntries(out, checkpoints.ReadCommitted({Term(second), Position(third)}));
-      return out;
-    case Verb::kReadHistory:
-      CheckSet(first, resources.node.status());
-      log::PutEntries(out,
-                      ReadOwnHistory(resources, Position(second), std::min(third, kChunkBytes)));
       return out;
     case Verb::kReadNamedHistory: {
       CheckSet(first, resources.node.status());
@@ -228,11 +222,6 @@ std::vector<raft::Entry> RemoteCheckpoints::ReadLog(uint64_t id, raft::LogPoint 
 std::vector<raft::Entry> RemoteCheckpoints::ReadCommitted(uint64_t set_id, raft::LogPoint after) {
   return CallForEntries(
       Request(Verb::kReadCommitted, set_id, after.term.number(), after.position.number()));
-}
-
-std::vector<raft::Entry> RemoteCheckpoints::ReadHistory(uint64_t set_id, Position first,
-                                                        size_t max_bytes) {
-  return CallForEntries(Request(Verb::kReadHistory, set_id, first.number(), max_bytes));
 }
 
 RemoteCheckpoints::NamedHistory RemoteCheckpoints::ReadNamedHistory(uint64_t set_id, Position first,

@@ -37,12 +37,10 @@ class RemoteCheckpoints {
   std::string ReadFile(uint64_t id, size_t file, uint64_t offset);
   std::vector<raft::Entry> ReadLog(uint64_t id, raft::LogPoint after);
   std::vector<raft::Entry> ReadCommitted(uint64_t set_id, raft::LogPoint after);
-  std::vector<raft::Entry> ReadHistory(uint64_t set_id, Position first, size_t max_bytes);
   struct NamedHistory {
     uint64_t id = 0;  // Of every entry.
     std::vector<raft::Entry> entries;
   };
-  // Throws Code::kProtocolError for release 0.6.0, which has only ReadHistory.
   NamedHistory ReadNamedHistory(uint64_t set_id, Position first, size_t max_bytes);
   void Recheck(uint64_t id, size_t file);
   JobsLeft UnfinishedJobs();

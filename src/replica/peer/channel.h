@@ -15,7 +15,7 @@ enum class Lane : uint8_t {
   kControl = 0,    // Heartbeats, votes, acknowledgements and reads. From the dialler only.
   kEntries = 1,    // Log entries. From the dialler only.
   kCopy = 2,       // A store, from the member that is dialled.
-  kQuestions = 3,  // About the store of the member that is dialled. From release 0.6.1.
+  kQuestions = 3,  // About the store of the member that is dialled.
 };
 
 inline constexpr size_t kLengthBytes = sizeof(uint32_t);

@@ -112,7 +112,7 @@ int Handshake::Agree(const Greeting& theirs) const {
     Fail(Code::kProtocolError, "{} calls this member {}, but it is {}", theirs.from, theirs.to,
          options_.self);
   }
-  if (theirs.set_version < kSetVersion6) throw TooOld(theirs.from);
+  if (theirs.set_version < kLeastSetVersion) throw TooOld(theirs.from);
   if (theirs.keyed == options_.shared_key.empty()) {
     Fail(Code::kAuthenticationFailed, "only one of {} and this member has a key file", theirs.from);
   }

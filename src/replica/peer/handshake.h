@@ -28,9 +28,9 @@ struct Protocols {
   int newest = 2;
 };
 
-// A rolling upgrade starts from this release. The greeting betrays one before 0.5.0, and gossip the
-// rest.
-inline constexpr std::string_view kOldestPeerRelease = "0.5.2";
+// A rolling upgrade starts from this release, which reads kLeastSetVersion. An earlier one shows in
+// its greeting, or in its gossip if a bridge passes that on.
+inline constexpr std::string_view kOldestPeerRelease = "0.6.1";
 Error TooOld(const MemberId& peer);
 
 class Handshake {

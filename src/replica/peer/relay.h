@@ -13,7 +13,7 @@
 namespace underway::replica {
 
 // The first byte of a message on the control and entries lanes. An unknown one is skipped.
-// The transport keeps kPackedTag for itself, and release 0.5.2 also sends 3.
+// The transport keeps kPackedTag for itself, and 3 is retired.
 enum class Topic : uint8_t {
   kConsensus = 0,
   kGossip = 1,

@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 constexpr uint64_t kVersion = 9;
 static_assert(kVersion == kNewestSetVersion);
 // A copy, which has no generation, follows a barrier, and holds only what its set version allows.
-// So a member that is yet to be upgraded can install it. This is its version below set version 4.
+// So a member that is yet to be upgraded can install it. Earlier releases gave some this version.
 constexpr uint64_t kCopyVersion = 2;
 constexpr const char* kMarker = "VERSION";
 constexpr std::string_view kMagic = "underway-store";
@@ -99,7 +99,7 @@ void WriteMarker(rocksdb::Env& env, const fs::path& directory, uint64_t generati
 }
 
 void WriteCopyMarker(rocksdb::Env& env, const fs::path& directory, int set_version) {
-  if (set_version >= kSetVersion4) WriteText(env, directory, MarkerText(set_version, 0));
+  WriteText(env, directory, MarkerText(std::max(set_version, kSetVersion4), 0));
 }
 
 int ReadCopySetVersion(rocksdb::Env& env, const fs::path& directory) {

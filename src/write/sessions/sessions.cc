@@ -4,7 +4,6 @@
 
 #include "base/coding.h"
 #include "base/joined.h"
-#include "base/set_version.h"
 #include "bson/builder.h"
 #include "collation/spec.h"
 
@@ -12,7 +11,7 @@ namespace underway::write {
 namespace {
 
 constexpr uint8_t kVersion = 1;
-constexpr uint8_t kVersionWithChecksum = 2;  // From kSetVersion6 on.
+constexpr uint8_t kVersionWithChecksum = 2;  // From set version 6 on.
 constexpr size_t kSessionIdBytes = 16;       // In Retry::session. The rest names the user.
 constexpr size_t kForgetPerEntry = 256;
 // A driver may cut a batch that fills a message at another place when it retries, but not this
@@ -28,10 +27,8 @@ enum Flag : uint8_t {
   kUpserted = 4,
   kImage = 8,
   kError = 16,
-  kNamespace = 32,  // Of the image. From kSetVersion8 on.
+  kNamespace = 32,  // Of the image. From set version 8 on.
 };
-
-bool NamesImages(const Draft& draft) { return draft.basis().set_version >= kSetVersion8; }
 
 struct Header {
   int64_t txn_number;
@@ -169,7 +166,6 @@ std::optional<Record> Find(Draft& draft, const Retry& retry, size_t first) {
 
 void Stage(Draft& draft, const Retry& retry, size_t first, std::optional<uint32_t> checksum,
            std::span<const StatementResult> results, std::string_view ns = {}) {
-  if (!NamesImages(draft)) ns = {};
   std::string record = Encode({retry.txn_number, draft.basis().snapshot->position(), checksum});
   for (const StatementResult& result : results) PutResult(record, result, ns);
   draft.StageSession(RecordKey(retry, first), std::move(record));
@@ -332,7 +328,7 @@ void StageImported(Draft& draft, const std::string& key, std::string_view record
   std::string stored = Encode(header);
   for (std::string_view ns; !in.done();) {
     const StatementResult result = GetResult(in, ns);
-    PutResult(stored, result, NamesImages(draft) ? ns : std::string_view());
+    PutResult(stored, result, ns);
   }
   draft.StageSession(key, std::move(stored));
 }

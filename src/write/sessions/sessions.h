@@ -64,7 +64,7 @@ Error UsedNumberError(const Retry& transaction);
 std::string_view ExportedPart(std::string_view key, std::string_view record);
 // Such a part, with an error in place of each result whose document may not leave the set. A retry
 // then fails, and still does not run again.
-// Before set version 8, `ns` is empty.
+// `ns` is empty for a result from before set version 8.
 using MayLeave = std::function<bool(bson::View image, std::string_view ns)>;
 std::string WithholdImages(std::string_view part, const MayLeave& may_leave);
 // Stages such a part, unless the session has come as far here. Throws if it is malformed.

@@ -45,7 +45,7 @@ PieceWriter::PieceWriter(Services& services, const Basis& basis, Operation& oper
     : services_(services),
       term_(basis.term),
       collection_(basis.collection()),
-      ns_(basis.set_version >= kSetVersion7 ? basis.ns : ""),
+      ns_(basis.ns),
       operation_(operation),
       pacer_(services.small_requests),
       items_(FreedIn(services.pool)) {
@@ -59,7 +59,7 @@ PieceWriter::~PieceWriter() {
 
 void PieceWriter::Add(const Edit& edit) {
   part_.writes.push_back({edit.kind, edit.document, edit.old_bytes, edit.old_fields});
-  if (!ns_.empty()) part_.writes.back().details = edit.details;
+  part_.writes.back().details = edit.details;
   weight_ += edit.weight();
   if (edit.kind == effect::Kind::kSuperseded) return;  // Nothing is withdrawn beside these.
   Remember(DocumentSlot(collection_, edit.id_key),

@@ -52,7 +52,7 @@ class PieceWriter {
   Services& services_;
   const Term term_;
   const catalog::CollectionId collection_;
-  const std::string ns_;  // Empty before set version 7, when pieces have no details.
+  const std::string ns_;
   Operation& operation_;
   Pacer pacer_;
 

@@ -148,12 +148,6 @@ void StatementJobs::Abort(int64_t id, Done done) {
 }
 
 void StatementJobs::Control(const catalog::ControlJob& control, Done done) {
-  // An older leader would ignore a pause or a limit.
-  if (!services_.replica.AllMembersRead(kSetVersion7) &&
-      (control.paused.value_or(false) || control.docs_per_second)) {
-    return done(Error(Code::kIllegalOperation,
-                      "to pause or limit a statement, every member must run 0.6.0 or later"));
-  }
   const Term term = services_.replica.WritableTerm();
   std::unique_lock lock(mutex_);
   const auto entry = Find(term, control.job);

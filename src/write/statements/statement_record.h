@@ -62,7 +62,7 @@ struct StatementProgress {
   catalog::CollectionId collection = 0;
   uint64_t digest = 0;  // See StatementDigest.
   effect::IdRange range;
-  std::optional<MergeProgress> merge;  // In place of `range`. It needs set version 8.
+  std::optional<MergeProgress> merge;  // In place of `range`.
   int64_t total = 0;  // The documents that matched at the start, or the results of a $merge.
   int64_t visited = 0;
   int64_t matched = 0;

@@ -348,7 +348,7 @@ void Transaction::ClearDetails() {
 
 void Transaction::LogEventsAhead(Operation& operation) {
   operation.RequirePool();
-  keeps_details_ = !doomed() && services_.replica.AllMembersRead(kSetVersion8);
+  keeps_details_ = !doomed();
   if (!keeps_details_) return ClearDetails();
   std::vector<EventsAhead::Event> events;
   for (const auto& [id, edits] : superseded_) {

@@ -29,7 +29,6 @@ class Transaction {
   // Of the documents that it leaves, with their index entries.
   static constexpr size_t kMaxWrittenBytes = size_t{128} << 20;
   // Of the details of its writes, the superseded ones included. Past this, they are logged ahead.
-  // Before set version 8, its entry then tells only what became of each document.
   static constexpr size_t kMaxDetailBytes = size_t{24} << 20;
 
   // Returns once the transaction holds the lock of this slot, or throws.

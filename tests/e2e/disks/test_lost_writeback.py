@@ -35,7 +35,7 @@ def test_verifying_repairs_a_hole_that_release_0_6_0_left(make_set, release_0_6_
     for member in members.members:
         member.stop()
         member.binary = BINARY
-        members.start()
+    members.start()
     assert not disk.rule.exists(), "no writeback failed"
 
     verify = ["index", "verify", "--uri", members.uri]

@@ -195,25 +195,6 @@ def test_an_open_transaction_holds_up_no_merge_and_then_conflicts(db, options):
     assert db.t.find_one() == {"_id": 1, "n": 1}
 
 
-def test_a_job_waits_for_the_last_upgrade(make_set, release_0_6_0):
-    members = make_set(2, start=False)
-    new, old = members.members
-    old.binary = release_0_6_0
-    members.start()
-    if members.leader() is old:
-        wait_until(lambda: old.client.admin.command("replSetStepDown", 60), "the handover")
-    wait_until(lambda: members.leader() is new, "the new release to lead")
-    db = members.new_client().shop
-    load(db)
-    with refused(20, "0.6.1"):
-        db.c.aggregate([{"$merge": "t"}], **AS_JOB)
-    old.stop()
-    old.binary = BINARY
-    members.start()
-    wait_until(lambda: db.c.aggregate([{"$merge": "t"}], **AS_JOB), "the new set version")
-    assert counts(db.t) == {1: ROWS}
-
-
 def test_a_paused_job_keeps_the_turn_of_its_collection_and_not_of_its_old_name(db):
     """KB1756"""
     load(db)

@@ -220,7 +220,7 @@ def test_a_backup_carries_its_set_version_to_the_restored_set(make_set, tmp_path
     old.client.shop.notes.insert_one({})
     underway("backup", tmp_path / "saved", "--uri", old.uri)
     marker = (tmp_path / "saved" / "store" / "VERSION").read_text()
-    assert marker == "underway-store 8\ngeneration 0\n"  # So every earlier release refuses it.
+    assert marker == "underway-store 9\ngeneration 0\n"  # So every earlier release refuses it.
     new = make_set(2, start=False, name="restored")
     underway("restore", tmp_path / "saved", "--dir", new.members[0].dir)
     new.start()

@@ -9,7 +9,6 @@ import pytest
 from bson import Binary
 from hammer import Hammer
 from harness import BINARY, wait_until
-from job_tools import make_leader
 from locked_set import make_locked_set
 from mongodb import MongoSet
 from refusals import refused
@@ -282,18 +281,6 @@ def test_an_operator_can_vouch_for_a_user_that_looks_like_mongodbs(db):
     db.command("dropUser", "a")
 
 
-def test_0_6_0_dumps_a_user_of_an_upgraded_leader_as_underways(make_set, db, release_0_6_0):
-    """KB1696"""
-    members = make_set(2, start=False)
-    new, old = members.members
-    old.binary = release_0_6_0
-    make_leader(members.start(), new)
-    members.client[db.name].command("createUser", "a", pwd="x", roles=["admin"])
-    make_leader(members, old)
-    restore(db.client, members.client.admin.system.users.find(), db="")
-    db.command("dropUser", "a")
-
-
 def test_a_user_of_0_6_0_that_a_dump_moved_to_mongodb_is_judged_as_mongodbs(
     make_set, db, release_0_6_0
 ):
@@ -345,30 +332,6 @@ def test_custom_data_and_built_in_roles_that_underway_lacks_are_kept(shared_set,
     [info] = db.command("usersInfo")["users"]
     assert extras.items() <= info.items() and info["roles"] == plain["roles"]
     db.command("dropUser", "a")
-
-
-def test_they_are_refused_beside_a_member_of_0_6_0(make_set, release_0_6_0):
-    members = make_set(2, start=False)
-    members.members[1].binary = release_0_6_0
-    make_leader(members.start(), members.members[0])
-    with refused(naming="upgraded first"):
-        restore(members.client, [dumped("shop", "a", "one", "dbAdmin")], db="")
-
-
-def test_beside_a_member_of_0_6_0_a_restore_changes_one_user_or_none(make_set, release_0_6_0):
-    """KB1368"""
-    members = make_set(2, start=False)
-    new, old = members.members
-    old.binary = release_0_6_0
-    make_leader(members.start(), new)
-    client, (a, b, c) = members.client, (dumped("shop", name, "one") for name in "abc")
-    restore(client, [a], db="")
-    for dump, drop in (([b, c], False), ([b], True)):
-        with refused(naming="upgraded first"):
-            restore(client, dump, db="", drop=drop)
-    assert [user["user"] for user in users_of(client.shop)] == ["a"]
-    restore(client, [a, b], db="", drop=True)
-    assert [user["user"] for user in users_of(client.shop)] == ["a", "b"]
 
 
 def test_own_roles_come_back_from_a_dump_of_one_database(db):

@@ -50,10 +50,10 @@ def test_a_resume_within_an_event_that_the_filter_now_rejects_fails(db):
     assert failure.value.code == 280
 
 
-def test_a_member_of_0_6_0_resumes_within_an_event(make_set, release_0_6_0):
+def test_an_older_member_resumes_within_an_event(make_set, older):
     members = make_set(2, start=False)
     new, old = members.members
-    old.binary = release_0_6_0
+    old.binary = older
     db = members.start().client.shop
     db.c.insert_one({"_id": 1, "body": ""})
     with wait_until(lambda: new.client.shop.c.watch(SPLIT, "updateLookup")) as stream:

@@ -5,7 +5,6 @@ import time
 
 import pytest
 from harness import BINARY, wait_until
-from job_tools import make_leader
 from pymongo.errors import OperationFailure
 from replica_tools import SHORT_RETENTION, segments, shift_clock, write_padding
 from stream_tools import RandomWrites, contents, replay, take, take_through
@@ -151,19 +150,3 @@ def test_nor_does_one_that_is_open_across_the_commit(make_set):
             with pytest.raises(OperationFailure) as error:
                 needs_them.next()
     assert error.value.code == 286
-
-
-def test_beside_a_member_of_0_6_0_it_gives_what_became_of_each_document(make_set, release_0_6_0):
-    members = make_set(2, start=False)
-    members.members[1].binary = release_0_6_0
-    make_leader(members.start(), members.members[0])
-    db = members.client.shop
-    with wait_until(db.watch, "set version 7") as stream:
-        db.c.insert_one({"_id": 1})
-        with db.client.start_session() as session, session.start_transaction():
-            for letter in "abcdefghijklmno":
-                db.c.update_one({"_id": 1}, {"$set": {"text": letter * 2**21}}, session=session)
-        db.end.insert_one({"_id": "end"})
-        events = take_through(stream, "end")
-    assert [each["operationType"] for each in events] == ["insert", "replace"]
-    assert replay(events) == contents(db, "c")

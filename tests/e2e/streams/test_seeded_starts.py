@@ -32,8 +32,6 @@ class Story:
             member.stop()
             member.binary = BINARY
             self.members.start()
-        wait_until(lambda: self.members.client.shop.c.watch().close() is None, "set version 7")
-        self.kept_from = len(self.writes)
 
     def trim(self):
         outrun_retention(self.members)

@@ -1,9 +1,8 @@
 """A stream gives every change from its start, whatever came before and whoever else watches."""
 
-import time
-
-from bson import Timestamp
-from harness import BINARY, wait_until
+import bson
+from harness import wait_until
+from old_volumes import old_member, volume
 from refusals import refused
 from replica_tools import SHORT_RETENTION, outrun_retention, segments, write_padding
 from stream_tools import take, take_through
@@ -16,26 +15,20 @@ def insert(shop, number):
 
 def restart_all(members):
     for member in members.members:
-        member.binary = BINARY
         member.stop()
         members.start()
 
 
-def test_a_time_before_the_upgrade_is_refused_and_a_later_one_is_found(make_set, older):
-    members = make_set(5, start=False)
-    for member in members.members:
-        member.binary = older
-    shop = members.start().client.shop
-    before = [insert(shop, 0), Timestamp(int(time.time()) + 1, 0)]
-    time.sleep(1)
-    insert(shop, 1)
-    restart_all(members)
-    wait_until(lambda: shop.orders.watch().close() is None, "set version 7")
-    after = insert(shop, 2)
+def test_a_time_before_the_upgrade_is_refused_and_a_later_one_is_found(make_set, tmp_path):
+    member = old_member(make_set, "orders", tmp_path)
+    before = bson.decode(volume("times.bson", tmp_path).read_bytes())["before the last order"]
+    member.set.start()
+    after = insert(member.client.shop, 2)
     for restarts in (False, True):
         if restarts:
-            restart_all(members)
-        orders = members.members[0].client.shop.orders
+            member.stop()
+            member.set.start()
+        orders = member.client.shop.orders
         for since in before:
             with refused(286):
                 take(orders.watch(start_at_operation_time=since), 1)
@@ -70,13 +63,13 @@ def test_a_lookup_by_another_stream_hides_no_event(db):
             assert len(take_through(stream, 2)) == 2
 
 
-def test_a_member_of_0_6_0_still_gives_its_history(make_set, release_0_6_0):
+def test_an_older_member_gives_its_history(make_set, older):
     members = make_set(2, start=False)
     reader, holder = members.members
     reader.flags = [*reader.flags, *SHORT_RETENTION]
-    holder.binary = release_0_6_0
+    holder.binary = older
     shop = members.start().client.shop
-    wait_until(lambda: shop.orders.watch().close() is None, "set version 7")
+    wait_until(lambda: shop.orders.watch().close() is None, "the first entries")
     since = insert(shop, 0)
     first = segments(reader)[-1]
     wait_until(lambda: write_padding(members) or not first.exists(), "the reader's trim")

@@ -28,7 +28,7 @@ class Mirror:
         self.ends = ["--from", self.source_uri, "--to", self.target_uri]
         self.flags = list(flags)
         self.processes = []
-        self.binary = BINARY  # Of `run`.
+        self.binary = BINARY  # Of `run` and `status`.
 
     def start(self, *flags):
         command = [self.binary, "mirror", "run", *self.ends, *self.flags, *map(str, flags)]
@@ -58,7 +58,11 @@ class Mirror:
         return underway("mirror", name, *self.ends, *flags, check=check)
 
     def status(self):
-        result = underway("mirror", "status", "--to", self.target_uri, "--json", check=False)
+        words = ("mirror", "status", "--to", self.target_uri, "--json")
+        if self.binary == BINARY:
+            result = underway(*words, check=False)
+        else:
+            result = subprocess.run([self.binary, *words], capture_output=True, timeout=TIMEOUT)
         return json.loads(result.stdout)
 
     def wait_until(self, condition):

@@ -48,7 +48,7 @@ def test_an_old_directory_answers_the_same(make_set, name, written_in):
 
     assert answers(member) == expected
     assert (member.dir / "UNDERWAY").read_text().startswith("underway directory format 2\n")
-    assert (member.dir / "store" / "VERSION").read_text().startswith("underway-store 8\n")
+    assert (member.dir / "store" / "VERSION").read_text().startswith("underway-store 9\n")
     if "notes" in recorded:
         assert notes(member) == recorded["notes"]
         assert shop.command("validate", "notes")["keysPerIndex"]["rank_1"] == len(recorded["notes"])

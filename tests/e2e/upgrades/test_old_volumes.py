@@ -3,8 +3,9 @@
 import shutil
 
 import pytest
-from harness import BINARY, wait_until
-from old_directories import unpack
+from harness import clear_marks, wait_until
+from old_directories import PORT, unpack
+from old_volumes import old_member, volume
 from replica_tools import reconfigure, status
 
 
@@ -22,7 +23,9 @@ def run_and_write(members, names):
     """Returns a snapshot of the store."""
     (member,) = members.members
     member.clear_mark()
-    notes = members.start().new_client().shop.written
+    clear_marks(PORT)
+    members.start()
+    notes = member.client.shop.written
     for name in names:
         notes.insert_one({"_id": name})
     member.stop()
@@ -39,44 +42,32 @@ def served(member):
 
 
 @pytest.mark.parametrize("damaged", [None, "log/ID", "store/LOGS"])
-def test_an_upgrade_tells_a_store_of_an_undone_history_from_an_old_one(make_set, older, damaged):
-    members = make_set(1, start=False)
-    (member,) = members.members
-    member.binary = older
-    old = run_and_write(members, [0])
-    directory = member.copy_dir()
-    undone = run_and_write(members, ["undone"])
-    member.restore_dir(directory)
-    run_and_write(members, range(1, 50))
-    member.binary = BINARY
-    attach(undone, member)
+def test_an_upgrade_tells_a_store_of_an_undone_history_from_an_old_one(make_set, tmp_path, damaged):
+    member = old_member(make_set, "later", tmp_path)
+    attach(volume("undone", tmp_path) / "store", member)
     if damaged:
         (member.dir / damaged).write_text("damaged")
     assert served(member) is None
     if damaged != "log/ID":
-        attach(old, member)
+        attach(volume("first", tmp_path) / "store", member)
         assert served(member) == list(range(50))
 
 
-def test_a_store_that_an_upgraded_log_has_rebuilt_fits_it(make_set, older):
-    members = make_set(1, start=False)
-    (member,) = members.members
-    member.binary = older
-    run_and_write(members, [0])
+def test_a_store_that_an_upgraded_log_has_rebuilt_fits_it(make_set, tmp_path):
+    member = old_member(make_set, "first", tmp_path)
     shutil.rmtree(member.dir / "store")
-    member.binary = BINARY
-    run_and_write(members, [1])
+    run_and_write(member.set, [1])
     assert served(member) == [0, 1]
 
 
 @pytest.mark.parametrize("founder", ["this release", "0.5.0"])
-def test_a_store_without_a_history_is_not_replayed_onto(make_set, older, tmp_path, founder):
-    members = make_set(1, start=False)
-    (member,) = members.members
-    member.binary = BINARY if founder == "this release" else older
-    run_and_write(members, [0])
-    member.binary = BINARY
-    own = run_and_write(members, range(1, 200))
+def test_a_store_without_a_history_is_not_replayed_onto(make_set, tmp_path, founder):
+    if founder == "this release":
+        (member,) = make_set(1, start=False).members
+        run_and_write(member.set, [0])
+    else:
+        member = old_member(make_set, "first", tmp_path)
+    own = run_and_write(member.set, range(1, 200))
     (member.dir / "log" / "ID").unlink(missing_ok=True)  # Release 0.5.0 writes none.
     attach(store_of_050(tmp_path), member)
     assert served(member) is None

@@ -4,15 +4,16 @@ import functools
 import itertools
 import os
 import random
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
 from archive_tools import Archive
 from hammer import Hammer
 from harness import BINARY, underway, wait_until
 from job_tools import BY_FIRM, BY_SERIAL, BY_TAG, Invoices, make_leader
-from pymongo.errors import OperationFailure
-from replica_tools import SHORT_RETENTION, outrun_retention
+from replica_tools import SHORT_RETENTION, outrun_retention, status
 from replication.test_placement import place
 from transaction_tools import RawTransaction, insert
 
@@ -33,6 +34,13 @@ def start_with(member, binary):
     assert os.path.samefile(f"/proc/{member.process.pid}/exe", binary)
     status = functools.partial(underway, "status", "--uri", member.set.uri, check=False)
     wait_until(lambda: status().returncode == 0, "`underway status` to succeed")
+
+
+def set_version(members):
+    """A backup is marked with it."""
+    with tempfile.TemporaryDirectory() as backup:
+        underway("backup", backup, "--from", members.leader().address, "--uri", members.uri)
+        return int(Path(backup, "store", "VERSION").read_text().split()[1])
 
 
 class Bank:
@@ -96,14 +104,11 @@ def write_many_kinds(members, name):
         assert member.client[name].list_collection_names() == ["notes"]
 
 
-@pytest.mark.parametrize(
-    ("release", "size", "end"),
-    [("older", 5, "stop"), ("older", 3, "kill"), ("release_0_6_0", 3, "kill")],
-)
+@pytest.mark.parametrize(("size", "end"), [(5, "stop"), (3, "kill")])
 def test_an_upgrade_under_traffic_with_a_build_a_migration_and_transactions(
-    make_set, request, release, size, end
+    make_set, older, size, end
 ):
-    members = start_older_set(make_set, request.getfixturevalue(release), size)
+    members = start_older_set(make_set, older, size)
     built, migrated, bank = Invoices(members, "built"), Invoices(members, "migrated"), Bank(members)
     members.client.test.create_collection("c")
     *followers, last = members.members
@@ -167,11 +172,7 @@ def test_an_upgrade_under_traffic_with_a_build_a_migration_and_transactions(
         assert set(member.client.test.c.distinct("_id")) == spanned | {"committed"}
 
 
-@pytest.mark.parametrize("release", ["older", "release_0_6_0"])
-def test_an_emptied_member_copies_the_older_release_and_can_go_back_to_it(
-    make_set, request, release
-):
-    older = request.getfixturevalue(release)
+def test_an_emptied_member_copies_the_older_release_and_can_go_back_to_it(make_set, older):
     members = start_older_set(make_set, older, 3, SHORT_RETENTION)
     invoices = Invoices(members)
     invoices.build(BY_FIRM, rate=0).await_end()
@@ -193,8 +194,8 @@ def test_an_emptied_member_copies_the_older_release_and_can_go_back_to_it(
     come_back_empty(older)
 
 
-def test_a_member_of_0_6_0_applies_the_users_that_a_newer_leader_restores(make_set, release_0_6_0):
-    members = start_older_set(make_set, release_0_6_0, 3)
+def test_an_older_member_applies_the_users_that_a_newer_leader_restores(make_set, older):
+    members = start_older_set(make_set, older, 3)
     for name in "ab":
         members.client.shop.command("createUser", name, pwd="secret", roles=["read"])
     dump = list(members.client.admin.system.users.find())
@@ -211,62 +212,58 @@ def test_a_member_of_0_6_0_applies_the_users_that_a_newer_leader_restores(make_s
 
 
 @pytest.mark.timed
-def test_an_old_member_without_a_vote_holds_the_set_version_until_it_is_away(
-    make_set, release_0_6_0
-):
+def test_an_old_member_without_a_vote_holds_the_set_version_until_it_is_away(make_set, older):
     """KB1644"""
-    members = start_older_set(make_set, release_0_6_0, 3)
+    members = start_older_set(make_set, older, 3)
     *voters, remote = members.members
     wait_until(lambda: place(members, {remote: {"votes": 0, "priority": 0}}))
     for member in voters:
         member.stop()
         start_with(member, BINARY)
-    shop = members.client.shop
-    shop.c.insert_one({})
-
-    def needs_version_8():
-        return shop.c.aggregate([{"$merge": "t"}], comment="runAsJob")
-
     for _ in range(4):  # A leader would raise the version within a tick.
         members.new_client(w=3).shop.c.insert_one({})
-        with pytest.raises(OperationFailure):
-            needs_version_8()
+        assert set_version(members) == 8
         time.sleep(0.5)
     remote.kill()
-    wait_until(needs_version_8, "the set version to rise")
+    wait_until(lambda: set_version(members) == 9, "the set version to rise")
 
 
-def test_what_an_older_member_could_not_apply_waits_for_its_upgrade(make_set, older):
-    members = start_older_set(make_set, older, 3)
-    first, *rest = members.members
-    members.client.shop.c.insert_one({})
-    first.stop()
-    start_with(first, BINARY)
-    make_leader(members, first)
-    french = {"collation": {"locale": "fr"}}
-    changes = [
-        ("shop", {"collMod": "c", "validator": {"a": 1}}),
-        ("shop", {"collMod": "c", "validationLevel": "moderate"}),
-        ("shop", {"create": "v", "viewOn": "c"}),
-        ("shop", {"createIndexes": "notes", "indexes": [{"key": {"memo": "text"}}]}),
-        ("shop", {"create": "french", **french}),
-        ("shop", {"createIndexes": "c", "indexes": [{"key": {"a": 1}, **french}]}),
-        ("admin", {"renameCollection": "shop.c", "to": "shop.d"}),
-    ]
-    for database, change in changes:
-        assert first.client[database].command(change, check=False).get("code") == 20
-    saver = {"createUser": "saver", "pwd": "secret", "roles": ["archive"]}
-    assert first.client.admin.command(saver, check=False).get("code") == 31
-    changes.append(("admin", saver))
+def test_a_member_of_0_6_0_is_refused_until_it_takes_the_step_that_is_named(
+    make_set, older, release_0_6_0
+):
+    members = start_older_set(make_set, release_0_6_0, 3)
+    members.new_client(w=3).shop.c.insert_one({"_id": "before"})
+    skipping, *rest = members.members
+    skipping.stop()
+    skipping.binary = BINARY
+    skipping.start()
+    wait_until(lambda: "first takes every member to 0.6.1" in status(skipping).get("note", ""))
+    wait_until(lambda: members.client.shop.c.replace_one({"_id": "beside"}, {}, upsert=True))
+    assert skipping.role() is None
     for member in rest:
         member.stop()
-        start_with(member, BINARY)
-    for database, change in changes:
-        wait_until(functools.partial(members.client[database].command, change))
+        member.binary = older
+        member.start()
+    members.wait_until_healthy()
+    members.new_client(w=3).shop.c.insert_one({"_id": "after"})
+    assert skipping.client.shop.c.distinct("_id") == ["after", "before", "beside"]
 
 
-def test_a_stream_and_an_archive_go_on_from_release_0_6_0(make_set, release_0_6_0, tmp_path):
+def test_an_old_set_has_every_feature_at_once_though_a_member_stays_down(make_set, release_0_6_0):
     members = start_older_set(make_set, release_0_6_0, 3)
+    members.new_client(w=3).shop.c.insert_one({})
+    members.kill_all()
+    for member in members.members[:2]:
+        member.binary = BINARY
+        member.start()
+    shop = members.leader().client.shop
+    shop.c.aggregate([{"$merge": "t"}], comment="runAsJob")
+    assert shop.t.count_documents({}) == 1
+    assert set_version(members) == 8
+
+
+def test_a_stream_and_an_archive_go_on_through_the_upgrade(make_set, older, tmp_path):
+    members = start_older_set(make_set, older, 3)
     notes = members.client.shop.notes
     notes.insert_one({"_id": -1})
     with notes.watch() as stream, Archive(tmp_path / "archive", members.uri) as archive:

@@ -139,13 +139,6 @@ def update_with_a_lost_reply(members, meanwhile=lambda: None, answer=None):
     return result
 
 
-def test_nor_is_it_sent_again_to_a_release_that_lists_no_digests(make_set, older):
-    members = make_set(1, start=False)
-    members.members[0].binary = older
-    result = update_with_a_lost_reply(members.start())
-    assert result.returncode == 1 and "may be this statement" in result.stderr
-
-
 def test_nor_once_the_list_has_forgotten_it(make_set):
     members = make_set(1)
     carts = members.client.shop.carts

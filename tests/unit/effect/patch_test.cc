@@ -51,10 +51,9 @@ TEST(Patch, RefusesAnotherOldVersionAndEveryTruncation) {
   EXPECT_THROW(ApplyPatch(old, patch), Error);
 }
 
-TEST(Patch, ItsEntryHasVersionFiveAndOnlyTheId) {
+TEST(Patch, ItsEntryHasOnlyTheId) {
   const bson::Document document = bson::FromJson(R"({"_id": 7, "total": 12})");
   const std::string payload = Encode({42, Writes{3, {{Kind::kUpdate, document, 19, {}, "patch"}}}});
-  EXPECT_EQ(payload.front(), kSetVersion5);
   const Write write = std::get<Writes>(Decode(payload).body).writes.at(0);
   EXPECT_EQ(write.document.bytes(), bson::FromJson(R"({"_id": 7})").bytes());
   EXPECT_EQ(write.patch, "patch");

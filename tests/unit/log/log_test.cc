@@ -81,30 +81,28 @@ TEST_F(LogTest, KeepsEntriesAndVoteAcrossRestart) {
   EXPECT_EQ(log_->state(), write.state);
 }
 
-raft::LogBase BaseOf(int set_version) {
-  return {.config = {.version = 1, .members = {{"a:1"}}, .set_version = set_version}};
-}
+raft::LogBase Founded() { return {.config = {.version = 1, .members = {{"a:1"}}}}; }
 
-TEST_F(LogTest, CompressesOnlyOnceEveryMemberCanReadThat) {
+TEST_F(LogTest, CompressesOnlyWhenItIsGivenTheTime) {
   const std::array writes = {Entries(1, 1, 900), Entries(1, 901, 2000), Entries(2, 1500, 1600)};
   std::map<int, uint64_t> stored, counted;
-  for (const int set_version : {kSetVersion6, kSetVersion7}) {
-    log_->Reset(kNonce, BaseOf(set_version));
-    log_->Commit(writes, std::chrono::hours(1));
-    stored[set_version] = disk_.TotalBytes();
-    counted[set_version] = log_->BytesAfter(1000);
+  for (const int hours : {0, 1}) {
+    log_->Reset(kNonce, Founded());
+    log_->Commit(writes, std::chrono::hours(hours));
+    stored[hours] = disk_.TotalBytes();
+    counted[hours] = log_->BytesAfter(1000);
     Reopen();
     std::vector<Term> expected(1499, 1);
     expected.resize(1600, 2);
     EXPECT_EQ(Terms(), expected);
   }
-  EXPECT_GT(stored[kSetVersion6], 900'000);
-  EXPECT_LT(stored[kSetVersion7], 100'000);
-  EXPECT_EQ(counted[kSetVersion7], counted[kSetVersion6]);
+  EXPECT_GT(stored[0], 900'000);
+  EXPECT_LT(stored[1], 100'000);
+  EXPECT_EQ(counted[1], counted[0]);
 }
 
 TEST_F(LogTest, CompressionDoesNotEnlargeWhatOneReadDecodes) {
-  log_->Reset(kNonce, BaseOf(kSetVersion7));
+  log_->Reset(kNonce, Founded());
   log_->Commit(std::array{Entries(1, 1, 20'000)}, std::chrono::hours(1));
   const Scanned scanned = Look();
   for (const Extent& extent : scanned.contents.ExtentsOf(scanned.contents.segments.back())) {

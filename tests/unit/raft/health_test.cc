@@ -405,10 +405,10 @@ TEST(Health, AMemberAppliesAheadOfItsOwnSyncByABoundedAmount) {
 
 TEST(SetVersion, RisesOnlyOnceEveryMemberReadsItAndThenStays) {
   Cluster set;
-  set['c'].set_version = kSetVersion6;
+  set['c'].set_version = kLeastSetVersion;
   set.Found("abc");
   set.Tick(10);
-  EXPECT_EQ(set.node('b').log().config().set_version, kSetVersion6);
+  EXPECT_EQ(set.node('b').log().config().set_version, kLeastSetVersion);
 
   set['c'].set_version = kNewestSetVersion;
   set.RestartUnderMark('c');
@@ -429,7 +429,7 @@ TEST(SetVersion, OfOldDirectoriesRisesToTheFloorWhileAMemberIsDown) {
   for (const char name : {'a', 'b', 'c'}) set[name].set_version = kNewestSetVersion;
   for (const char name : {'a', 'b'}) set.RestartUnderMark(name);
   set.Tick(Cluster::kPatienceTicks);
-  EXPECT_EQ(set.node('b').log().config().set_version, kSetVersion6);
+  EXPECT_EQ(set.node('b').log().config().set_version, kLeastSetVersion);
   set.RestartUnderMark('c');
   set.Tick(Cluster::kPatienceTicks);
   EXPECT_TRUE(set.node('c').readable());

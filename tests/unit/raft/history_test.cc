@@ -56,20 +56,24 @@ TEST(HistoryId, ItSurvivesTrimmingAndSummaries) {
   }
 }
 
-TEST(HistoryId, ItWaitsForSetVersion7AndThenBeginsWithinTheTerm) {
+TEST(HistoryId, InAnOldLogItBeginsWhereTheSetVersionRises) {
   Cluster set;
-  set['c'].set_version = kSetVersion6;
+  for (const char name : {'a', 'b', 'c'}) set[name].set_version = kSetVersion6;
   set.Found("abc");
   set.Tick(10);
   const Position before = set.Write('a', "x");
-  set['c'].set_version = kSetVersion7;
-  set.RestartUnderMark('c');
+  set.Stop("abc");
+  for (const char name : {'a', 'b', 'c'}) {
+    set[name].set_version = kNewestSetVersion;
+    set.RestartUnderMark(name);
+  }
+  set.Elect('a');
   set.Tick(10);
   const Position after = set.Write('a', "y");
   const LogIndex& log = set.node('b').log();
   EXPECT_EQ(log.HistoryAt(before).id, 0);
   EXPECT_NE(log.HistoryAt(after).id, 0);
-  EXPECT_EQ(log.TermAt(before), log.TermAt(after));
+  EXPECT_EQ(log.HistoryAt(set.node('a').term_start()).id, 0);
 }
 
 // Whether the undone history is shorter or longer, and whether or not its member has applied it.

@@ -51,8 +51,8 @@ TEST_F(HandshakeTest, DistantReleasesSayWhyTheyCannotTalk) {
 }
 
 TEST_F(HandshakeTest, AReleaseBelowTheFloorIsRefusedWithTheStepToTake) {
-  acceptor_.set_version = kSetVersion5;
-  EXPECT_THAT(Meet().front(), HasSubstr("first takes every member to 0.5.2"));
+  acceptor_.set_version = kLeastSetVersion - 1;
+  EXPECT_THAT(Meet().front(), HasSubstr("first takes every member to 0.6.1"));
 }
 
 TEST_F(HandshakeTest, BothSidesRefuseAnotherKey) {

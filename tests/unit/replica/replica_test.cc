@@ -336,7 +336,7 @@ TEST(Replica, AnOlderBinaryGetsNoVoteInAnUpgradedSet) {
   LocalMember& joiner = *set.members.emplace_back(std::make_unique<LocalMember>());
   wanted.push_back(joiner.options.self);
   joiner.options.members = wanted;
-  joiner.options.set_version = kSetVersion6;
+  joiner.options.set_version = kLeastSetVersion;
   joiner.Start();
   const auto add = [&] {
     return Await([&](Done done) {
@@ -361,23 +361,24 @@ TEST(Replica, AnOlderBinaryGetsNoVoteInAnUpgradedSet) {
 }
 
 TEST(Replica, AnOlderBinaryJoinsASetThatIsPartlyUpgraded) {
-  int version = kSetVersion6;
-  LocalSet set(
-      3, [&](Options& options) { options.set_version = std::exchange(version, kSetVersion7); });
+  int version = kLeastSetVersion;
+  LocalSet set(3, [&](Options& options) {
+    options.set_version = std::exchange(version, kNewestSetVersion);
+  });
   set.Write(10);
   set.ExpectConverged();
   std::vector<MemberId> wanted = set[0].options.members;
   LocalMember& joiner = *set.members.emplace_back(std::make_unique<LocalMember>());
   wanted.push_back(joiner.options.self);
   joiner.options.members = wanted;
-  joiner.options.set_version = kSetVersion6;
+  joiner.options.set_version = kLeastSetVersion;
   joiner.Start();
   Eventually([&] {
     return !Await([&](Done done) {
       set.Leader().replica->ChangeMembership(AsVoters(wanted), std::move(done));
     });
   });
-  Eventually([&] { return set.Leader().replica->set_version() == kSetVersion6; });
+  Eventually([&] { return set.Leader().replica->set_version() == kLeastSetVersion; });
 }
 
 // Otherwise a copy never ends on a link that only just carries replication.

@@ -44,7 +44,7 @@ struct Survivor {
     return veto.Admits("new:1", message, 1000);
   }
 
-  const Options options;
+  Options options;
   TaskThreads threads;
   const Handshake handshake{options, threads};
   const Transport transport{handshake, threads, {}};
@@ -123,25 +123,22 @@ TEST(ForceVeto, ACandidateNeedsTheVeryEntryAtWhichAStoreIs) {
 
 TEST(UpgradeFloor, GossipTellsTheReleaseAndAnOlderOneHasNoVoteInAForce) {
   Survivor log("log:1", {Term(2), Position(90)}), store("store:1", {Term(0), Position(30)});
-  store.node.config.members.clear();  // So it passes nothing on, in one byte.
-  store.Update();
-  std::string gossip;
-  store.tracker.PutGossip(gossip);
-  const auto release_without = [&](size_t bytes) {
-    log.tracker.OnGossip("store:1", gossip.substr(0, gossip.size() - bytes));
+  const auto release_heard = [&](int set_version) {
+    store.options.set_version = set_version;
+    store.Update();
+    std::string gossip;
+    store.tracker.PutGossip(gossip);
+    log.tracker.OnGossip("store:1", gossip);
     log.Update();
     return log.tracker.status().members[1].release;
   };
   const auto counts = [&] {
     return ForceVeto(log.tracker).Counts("store:1", VoteWithoutLog(), {});
   };
-  constexpr size_t kUnmeasuredRoomBytes = 31;  // With its position.
-  const size_t added_since = sizeof(UNDERWAY_VERSION) + sizeof(uint64_t) + 1 + kUnmeasuredRoomBytes;
   EXPECT_FALSE(counts());
-  EXPECT_EQ(release_without(0), UNDERWAY_VERSION);
-  EXPECT_EQ(release_without(added_since), "0.5.2");
+  EXPECT_EQ(release_heard(kLeastSetVersion), UNDERWAY_VERSION);
   EXPECT_TRUE(counts());
-  EXPECT_EQ(release_without(added_since + 1), "");
+  EXPECT_EQ(release_heard(kLeastSetVersion - 1), "");
   EXPECT_FALSE(counts());
   EXPECT_TRUE(log.tracker.IsTooOld("store:1"));
   EXPECT_EQ(log.tracker.status().note, TooOld("store:1").what());

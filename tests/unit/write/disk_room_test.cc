@@ -70,17 +70,6 @@ TEST_F(AdmissionTest, SmallerWritesLeaveItsRoomToOneThatWaits) {
   EXPECT_EQ(LogAll({.bytes = kMiB, .grows = true}), 0);
 }
 
-TEST_F(AdmissionTest, AFullLeaderDoesNotTakeOlderMembersWithRoomForFull) {
-  members_[0].room = {0, 0, 0};
-  members_[1].room = members_[2].room = std::nullopt;
-  Report();
-  EXPECT_GT(LogAll({.bytes = 10 * kMiB, .grows = true}), 0);
-  members_[1].short_of_space = true;
-  Report();
-  DiskRoom::Hold hold;
-  EXPECT_TRUE(disks_.Admit({.bytes = 10 * kMiB, .grows = true}, hold));
-}
-
 TEST(DiskRoomTest, OnlyASmallDeleteWithoutCopiesPassesOnAnyDisk) {
   EXPECT_FALSE(RefusalFor({.bytes = kMiB}, {0, 0, 0}));
   EXPECT_TRUE(RefusalFor({.bytes = kMiB, .copies = kMiB}, {0, 10 * kMiB, 0}));

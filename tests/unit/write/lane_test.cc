@@ -7,7 +7,7 @@ namespace {
 
 class LaneTest : public LoneWriterTest {
  protected:
-  explicit LaneTest(int set_version = kNewestSetVersion) : LoneWriterTest(set_version) {
+  LaneTest() {
     InsertRange(0, 3);
     loop_.Start("network");
   }
@@ -102,17 +102,6 @@ TEST_F(LaneTest, ADuplicateFailsAlone) {
   EXPECT_EQ(CodeOf(outcomes[1]), Code::kDuplicateKey);
   EXPECT_EQ(CodeOf(outcomes[2]), Code::kDuplicateKey);
   EXPECT_EQ(CodeOf(outcomes[3]), std::nullopt);
-}
-
-class OlderLaneTest : public LaneTest {
- protected:
-  OlderLaneTest() : LaneTest(kSetVersion6) {}
-};
-
-TEST_F(OlderLaneTest, EachWriteHasItsOwnEntry) {
-  const auto outcomes = Round({Increment(0), Increment(1)});
-  EXPECT_GT(outcomes[1].position, outcomes[0].position);
-  EXPECT_EQ(Count("{'n': 1}"), 2);
 }
 
 }  // namespace
