@@ -8,16 +8,20 @@ its `txnNumber` and ran again.
 **Cause.** PyMongo decides at the handshake whether a connection has sessions, and it has none if the member is neither primary nor
 secondary.
 
-**Fix.** The member remembers such a connection, and its client. Once it is advertised, it closes that client's monitors, which makes
-PyMongo replace its pool. It also closes the connection itself in place of answering a write or a `hello` on it.
+**First fix.** The member remembered such a connection and its client, and closed that client's monitors once it served, so that PyMongo
+replaced its pool. That kept a write from running twice. But a call in an explicit session still failed inside the driver, on a connection that
+was opened just as its member stopped serving, and no server could turn that into a retry. It aborted workloads under faults.
 
-**Test.** `tests/e2e/test_driver_habits.py`: `test_a_connection_that_pymongo_opened_too_early_is_replaced_and_never_writes`.
+**Fix.** The handshake of a pooled connection of PyMongo's now says `secondary` wherever it would have said neither role, so the connection
+always has sessions. PyMongo chooses members by its monitors, which get the truth, as does every later `hello` and every other driver. Each
+request is judged by the true role, so one that comes too early gets a retryable error. The remembered clients and the closed connections are gone.
 
-**Cost.** Such a client, and others on its machine with the same `appName`, connect to the member again. A write that races with that gets a
-network error.
+An earlier review advised never to claim that role falsely. The risk is a driver that takes a pooled handshake for news of the set. PyMongo 4.18
+does not, by reading. If a later one did, it would send a read here, get that error, and look again.
+
+**Test.** `tests/e2e/drivers/test_driver_habits.py`: `test_a_connection_that_pymongo_opened_before_its_member_served_has_sessions`, and
+`test_pymongo_has_sessions_on_a_hidden_member`.
 
 **What else was weighed.** Closing the idle connection alone is not enough: PyMongo looks at a socket only after it has idled for a second,
-and a transaction that fails in the driver counts as use. Closing every such connection at any request would fail operators' commands on
+and a transaction that fails in the driver counts as use. Closing every such connection, or refusing its handshake, would fail operators' commands on
 direct connections.
-
-**Expected failure.** `test_a_session_works_on_a_connection_from_before_its_member_served` in `tests/known/test_drivers.py` shows what is left.

@@ -24,3 +24,7 @@ name a newer member, and to let only disks with that pledge skip the wait.
 That is unsafe wherever the flags lie on the disk that goes back, as the manual's `underway.conf` does in a machine's snapshot. The set keeps its pledge: A, B and C restart with flags that name F, and it grows to seven.
 Then those three return to snapshots from before, with the old flags and the pledge. They have the same disks, flags and messages as after the power cut, so they elect a leader and split the set. Today they wait, since even
 their old flags name D and E. Nothing that is done after a snapshot can change it, so only a pledge never to reach seven would hold, and the manual allows seven. This is by reading: it is the simulator's test above, with one more field on the old disks.
+
+**For 0.7.0** the argument was read again, and stands: any rule that ends the wait lets three old disks split a set of seven. The note of a waiting member
+had offered a way out only if the others had left the set. It now also covers members without a vote, and
+`test_rebooted_voters_that_wait_for_a_remote_site_name_a_step_that_works` takes that step.

@@ -6,6 +6,7 @@
 
 **Cause, by reading.** The follower flushes for its checkpoint, and since KB13's fix a flush waits for room. The backup has no time limit for that request, and the follower still looks healthy.
 
-**It is open.** `backup --from` with another member avoids it. It was found too late for a fix to be tested, so none was tried. A time limit on every member but the last is one that could be.
+**Fix.** A checkpoint fails as soon as its store waits for room. That serves a backup, an archiver's base and a member's copy alike, since each then
+tries another member. A time limit in the command was rejected: it cannot tell a slow flush from one that will never end, and would move every backup of a busy set to the leader.
 
-**Test.** `tests/known/test_backup_beside_a_full_follower.py`, an expected failure.
+**Test.** `test_a_backup_and_a_base_pass_over_followers_that_cannot_flush`.

@@ -45,9 +45,9 @@ struct RunArchive : SetOptions {
 
   bool Run() const {
     const client::Uri uri = Uri();
-    const StopSignals signals(uri.tls ? OnHangUp::kReloadCertificates : OnHangUp::kDie);
+    const StopSignals signals(OnHangUp::kReloadCertificates);
     archive::Run({directory, uri, Hours(keep_hours), Hours(base_hours)},
-                 [&] { return signals.CameWithin(std::chrono::milliseconds(100)); });
+                 [&] { return signals.LogsStopWithin(std::chrono::milliseconds(100)); });
     return PrintDone("The archiver has stopped.");
   }
 

@@ -156,12 +156,11 @@ struct RunMirror : Check {
   }
   bool Run() const {
     const mirror::Options options{Scope(), !no_users, docs_per_second, consents};
-    const bool tls = client::Uri::Parse(from).tls || client::Uri::Parse(to).tls;
-    const StopSignals signals(tls ? OnHangUp::kReloadCertificates : OnHangUp::kDie);
+    const StopSignals signals(OnHangUp::kReloadCertificates);
     std::stop_source stop;
     const std::jthread watcher([&](const std::stop_token& ended) {
       while (!ended.stop_requested()) {
-        if (signals.CameWithin(std::chrono::milliseconds(50))) stop.request_stop();
+        if (signals.LogsStopWithin(std::chrono::milliseconds(50))) stop.request_stop();
       }
     });
     Link source(Source(), stop.get_token()), target(Target(), stop.get_token());

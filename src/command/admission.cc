@@ -200,9 +200,6 @@ void AdmitWrite(Call& call) {
     AskToResendIfUnnumbered(call);
     throw NotPrimaryError();
   }
-  if (call.client().driver.sessionless && call.request().command->kind == Kind::kWrite) {
-    return call.HangUp();  // It may be a retry that has lost its txnNumber.
-  }
   // The size of its reply shows only when it is too late to refuse it.
   if (call.service().server().shared().FarOverBudget() && call.acknowledged() &&
       call.request().command->name == "findAndModify") {

@@ -4,6 +4,7 @@
 
 #include <rocksdb/file_system.h>
 
+#include <atomic>
 #include <memory>
 
 #include "runtime/disk_claims.h"
@@ -11,7 +12,9 @@
 namespace underway::engine {
 
 // Every write draws as a flush does, so compactions must be limited above it. See CompactionRoom.
+// `waiting` counts the writes that wait for room.
 std::shared_ptr<rocksdb::FileSystem> WithReserve(const std::shared_ptr<rocksdb::FileSystem>& files,
-                                                 runtime::DiskLedger& ledger);
+                                                 runtime::DiskLedger& ledger,
+                                                 std::atomic<int>& waiting);
 
 }  // namespace underway::engine

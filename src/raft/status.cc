@@ -40,8 +40,8 @@ std::string Describe(const Wait& wait) {
     case Wait::Reason::kWitnesses:
       return fmt::format(
           "waiting for {}: --members names them, so this disk may be from before they joined; "
-          "start them (an empty directory will do) or, if they are not in the set, restart this "
-          "member with --members naming only the set",
+          "start them (an empty directory will do) or, if they have no vote in the set, restart "
+          "this member with --members naming only the voters",
           members);
     case Wait::Reason::kOperator:
       return fmt::format(

@@ -11,7 +11,6 @@ from harness import wait_until
 from known_bugs import known_bug
 from locked_set import make_locked_set
 from pymongo import InsertOne, UpdateOne
-from pymongo.errors import ConfigurationError
 from pymongo.monitoring import CommandListener, ConnectionPoolListener
 
 
@@ -110,23 +109,6 @@ def test_a_write_over_tls_is_retried_after_the_leaders_death(make_set, tmp_path)
         notes.insert_one({})
     except pymongo.errors.AutoReconnect as error:
         raise AssertionError(error) from error
-
-
-@ON_4_18
-@known_bug("KB11", "PyMongo keeps a connection without sessions until its monitor looks again")
-def test_a_session_works_on_a_connection_from_before_its_member_served(make_set):
-    members = make_set(3, start=False)
-    early = members.members[0]
-    early.start()
-    client = early.new_client(serverMonitoringMode="poll", heartbeatFrequencyMS=600_000)
-    client.admin.command("ping")
-    members.start()
-    with client.start_session() as session:
-        try:
-            result = client.admin.command("ping", session=session)["ok"]
-        except ConfigurationError as error:
-            result = str(error)
-    assert result == 1
 
 
 @ON_4_18

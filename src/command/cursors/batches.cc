@@ -50,9 +50,11 @@ bool LacksRoom(const Call& call, size_t reply_bytes) {
   return reply_bytes > kLeanBatchBytes && call.service().server().shared().OverBudget();
 }
 
-// Adds up to `count` documents to the reply's open array. Returns whether more may follow.
-// Only a getMore has a `turn`.
-bool FillBatch(Call& call, Cursor& cursor, int64_t count, bool may_shrink,
+enum class Fill { kAll, kMore, kNoRoom };
+
+// Adds up to `count` documents to the reply's open array.
+// Only a getMore has a `turn`. It holds even its first document over if that lacks room.
+Fill FillBatch(Call& call, Cursor& cursor, int64_t count, bool may_shrink,
                LongTurn* turn = nullptr) {
   bson::Builder& reply = call.reply();
   const std::optional<bson::Document> held = std::exchange(cursor.held_over, std::nullopt);
@@ -62,18 +64,18 @@ bool FillBatch(Call& call, Cursor& cursor, int64_t count, bool may_shrink,
       break;  // The client need not wait for the rest.
     }
     const auto document = added == 0 && held ? held->view() : cursor.stream->Next(call.op());
-    if (!document) return false;
+    if (!document) return Fill::kAll;
     const size_t size = reply.size() + document->bytes().size();
     const bool lean = LacksRoom(call, size);
-    if (lean && (added == 0 || !may_shrink)) throw wire::NoRoomError();
-    if (added > 0 && (lean || size > bson::kMaxDocumentBytes)) {
+    if (lean && turn == nullptr && (added == 0 || !may_shrink)) throw wire::NoRoomError();
+    if (lean || (added > 0 && size > bson::kMaxDocumentBytes)) {
       cursor.held_over.emplace(*document);
-      break;
+      return added == 0 ? Fill::kNoRoom : Fill::kMore;
     }
     call.op().Tick(document->bytes().size() / kBytesPerTick);
     reply.Push(*document);
   }
-  return true;
+  return Fill::kMore;
 }
 
 void EndCursorField(Call& call, int64_t id, std::string_view ns) {
@@ -82,8 +84,7 @@ void EndCursorField(Call& call, int64_t id, std::string_view ns) {
   call.reply().Close();
 }
 
-// Returns whether more may follow.
-bool NextBatch(Call& call, Cursor& cursor) {
+Fill NextBatch(Call& call, Cursor& cursor) {
   if (cursor.transaction && cursor.transaction != call.request().txn_number) {
     Fail(kTransactionEnded, "the cursor's transaction has ended");
   }
@@ -102,9 +103,9 @@ bool NextBatch(Call& call, Cursor& cursor) {
   call.set_position(cursor.position);
   call.reply().Open("cursor").OpenArray("nextBatch");
   const int64_t size = call.arguments().Count("batchSize").value_or(0);
-  const bool more = FillBatch(call, cursor, size == 0 ? kUnlimited : size, true, &turn);
+  const Fill fill = FillBatch(call, cursor, size == 0 ? kUnlimited : size, true, &turn);
   if (cursor.time_left) *cursor.time_left -= Clock::now() - began;
-  return more;
+  return fill;
 }
 
 void GetMore(Call& call) {
@@ -122,18 +123,18 @@ void GetMore(Call& call) {
   const std::string ns = request.NamespaceOf(ToString(call.arguments()["collection"]));
   Cursors& cursors = call.service().cursors();
   const std::shared_ptr<Cursor> cursor = cursors.Borrow(id, ns, call.owner(), request.session);
+  Fill fill = Fill::kAll;
   try {
     for (const auto& [level, database] : cursor->rights) call.Require(level, database);
-    if (NextBatch(call, *cursor)) {
-      cursors.Return(id, *cursor);
-      return EndCursorField(call, id, ns);
-    }
+    fill = NextBatch(call, *cursor);
+    if (fill != Fill::kAll) cursors.Return(id, *cursor);
   } catch (...) {
     if (!cursors.Close(id)) Fail(Code::kCursorKilled, "cursor id {} was killed", id);
     throw;
   }
-  cursors.Close(id);
-  EndCursorField(call, 0, ns);
+  if (fill == Fill::kNoRoom) throw wire::NoRoomError();
+  if (fill == Fill::kAll) cursors.Close(id);
+  EndCursorField(call, fill == Fill::kAll ? 0 : id, ns);
 }
 
 void KillCursors(Call& call) {
@@ -179,6 +180,13 @@ void CheckRoomForReply(const Call& call, size_t bytes) {
   if (LacksRoom(call, bytes)) throw wire::NoRoomError();
 }
 
+bool HasLostItsCursor(const Call& call) {
+  const Request& request = call.request();
+  if (request.command == nullptr || request.command->name != "getMore") return false;
+  const std::optional<int64_t> id = bson::ExactInteger(request.body.front().value);
+  return !id || !call.service().cursors().IsIdle(*id);
+}
+
 FirstBatch FirstBatch::FromCursorField(const Arguments& arguments) {
   return {Arguments("cursor", arguments.Document("cursor"), {"batchSize"}).Count("batchSize")};
 }
@@ -187,8 +195,8 @@ void ReplyWithCursor(Call& call, std::string_view ns, std::unique_ptr<query::Str
                      const FirstBatch& first) {
   Cursor cursor{.stream = std::move(stream)};
   call.reply().Open("cursor").OpenArray("firstBatch");
-  const bool more = FillBatch(call, cursor, first.size.value_or(kDefaultFirstBatch), !first.only);
-  if (!more || first.only) return EndCursorField(call, 0, ns);
+  const Fill fill = FillBatch(call, cursor, first.size.value_or(kDefaultFirstBatch), !first.only);
+  if (fill == Fill::kAll || first.only) return EndCursorField(call, 0, ns);
   cursor.ns = ns;
   cursor.owner = call.owner();
   cursor.rights = call.required();

@@ -26,6 +26,9 @@ struct FirstBatch {
 // For a reply that cannot come in smaller batches. Throws an overload.
 void CheckRoomForReply(const Call& call, size_t bytes);
 
+// Whether this is a getMore whose failure has ended its cursor, so that a repeat would find none.
+bool HasLostItsCursor(const Call& call);
+
 // Adds `cursor` to the reply, and keeps the rest of `stream` for getMore.
 void ReplyWithCursor(Call& call, std::string_view ns, std::unique_ptr<query::Stream> stream,
                      const FirstBatch& first);

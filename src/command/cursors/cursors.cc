@@ -123,6 +123,12 @@ bool Cursors::IsChangeStream(int64_t id) const {
   return found != entries_.end() && found->second.cursor->changes;
 }
 
+bool Cursors::IsIdle(int64_t id) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_.find(id);
+  return found != entries_.end() && !found->second.in_use;
+}
+
 void Cursors::Touch(const Match& match) {
   const std::lock_guard lock(mutex_);
   for (auto& [id, entry] : entries_) {

@@ -73,6 +73,8 @@ class Cursors {
   void Return(int64_t id, Cursor& cursor);
 
   bool IsChangeStream(int64_t id) const;
+  // Whether it is open, and not borrowed.
+  bool IsIdle(int64_t id) const;
 
   using Match = std::function<bool(const Cursor&)>;
   // Starts the idle time of the cursors that match anew.

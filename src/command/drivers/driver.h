@@ -27,15 +27,14 @@ struct Driver {
   // By its default name. It passes over the databases config and local without a word.
   bool is_mongodump = false;
 
-  // PyMongo decides once, at the handshake, whether a pooled connection has sessions. It has none
-  // if the member was neither primary nor secondary: transactions fail on it, and a retried write
-  // loses its txnNumber. PyMongo replaces a member's pool when its monitor of that member fails.
+  // PyMongo chooses members by its monitors' replies alone. The role in a pooled connection's
+  // handshake decides, for good, whether that connection has sessions. Without them transactions
+  // fail on it, and a retried write loses its txnNumber.
   enum class PyMongo { kNo, kPooled, kMonitor } pymongo = PyMongo::kNo;
   // Whether it sends a refused write again when asked to. Its pool must then not be emptied: it
   // runs only the first part of each bulk write that waits for a connection at that moment.
   bool resends() const { return pymongo == PyMongo::kPooled && backs_off; }
   bool monitors_for_resends() const { return pymongo == PyMongo::kMonitor && backs_off; }
-  bool sessionless = false;
   Clock::time_point greeted = Clock::now();
   Clock::time_point informed = greeted;  // See Topology::JustDeposed.
 };

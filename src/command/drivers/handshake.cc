@@ -31,31 +31,24 @@ constexpr int64_t kMaxAwaitMillis = 3'600'000;
 // its successor. A driver that does not say whose client it is would follow this set meanwhile.
 constexpr std::chrono::seconds kNamesakeNotice{2};
 
-// Whether this connection lacks sessions, or monitors for a pool in which one may. See Driver.
-bool HasSpoiledPool(const Client& client) {
-  const Driver& driver = client.driver;
-  return driver.sessionless || (driver.pymongo == Driver::PyMongo::kMonitor &&
-                                client.service().topology().GreetedUnadvertised(
-                                    client.connection().client_id(), driver.greeted));
-}
-
 void AnswerHello(Call& call) {
   const Request& request = call.request();
   Topology& topology = call.service().topology();
   Client& client = call.client();
-  const bool opens_pooled =
-      client.driver.pymongo == Driver::PyMongo::kPooled && !request.body["client"].missing();
-  const auto view =
-      opens_pooled ? topology.GreetPooled(client.connection().client_id()) : topology.Current();
-  if (opens_pooled) {
-    client.driver.sessionless = !view->advertised();
-  } else if (view->advertised() && HasSpoiledPool(client)) {
-    return call.HangUp();
-  }
+  const auto view = topology.Current();
   if (!request.body["client"].missing()) call.Greet();
   bson::Builder& reply = call.reply();
   view->AddVersion(reply);
-  view->AddRole(reply, request.command->name == "hello" ? "isWritablePrimary" : "ismaster");
+  const std::string_view primary_field =
+      request.command->name == "hello" ? "isWritablePrimary" : "ismaster";
+  const bool opens_pooled =
+      client.driver.pymongo == Driver::PyMongo::kPooled && !request.body["client"].missing();
+  if (opens_pooled && (!view->advertised() || view->hidden())) {
+    // This only gives the connection sessions. Each request on it is judged by the true role.
+    reply.Add(primary_field, false).Add("secondary", true).Add("setName", view->status.set_name);
+  } else {
+    view->AddRole(reply, primary_field);
+  }
   const bson::Date current_as_of{topology.CurrentAsOf(call.member().replica().applied())};
   reply.Open("lastWrite").Add("lastWriteDate", current_as_of).Close();
   reply.Add("helloOk", true).Add("readOnly", false).Add("localTime", bson::Date{WallMillis()});

@@ -11,7 +11,6 @@ namespace {
 // Long enough for the writes that a driver had sent by then to fail.
 constexpr std::chrono::seconds kDeposedFor{2};
 constexpr size_t kTicksKept = 24 * 3600;
-constexpr size_t kClientsKept = 20'000;
 
 std::string RoleBytes(const Topology::View& view) {
   bson::Builder role;
@@ -20,8 +19,8 @@ std::string RoleBytes(const Topology::View& view) {
 }
 
 // Drivers trust the primary with the greatest one that they have seen at these addresses. A
-// restored set begins its terms again, so the time of its founding comes first. Releases before 0.5
-// put kLeast there, and so does this one while any of them may still lead.
+// restored set begins its terms again, so the time of its founding comes first. It counts up from
+// kLeast, which releases before 0.5 put there.
 bson::OwnedValue ElectionId(const replica::Status& status) {
   constexpr uint64_t kLeast = 0x7fffffff;
   constexpr uint64_t kOriginSeconds = 1'600'000'000;
@@ -56,6 +55,11 @@ void AddMemberLists(bson::Builder& reply, const replica::Status& status) {
 }
 
 }  // namespace
+
+bool Topology::View::hidden() const {
+  const auto self = std::ranges::find(status.members, status.self, &replica::MemberStatus::id);
+  return self != status.members.end() && self->placement.hidden;
+}
 
 void Topology::View::AddVersion(bson::Builder& reply) const {
   reply.Open("topologyVersion")
@@ -98,21 +102,6 @@ Topology::Topology(replica::Replica& replica)
 std::shared_ptr<const Topology::View> Topology::Current() const {
   const std::lock_guard lock(mutex_);
   return view_;
-}
-
-std::shared_ptr<const Topology::View> Topology::GreetPooled(ClientId client) {
-  const std::lock_guard lock(mutex_);
-  if (view_->advertised()) return view_;
-  // A client that is forgotten replaces its pool at its first write instead.
-  if (greeted_unadvertised_.size() == kClientsKept) greeted_unadvertised_.clear();
-  greeted_unadvertised_[client] = Clock::now();
-  return view_;
-}
-
-bool Topology::GreetedUnadvertised(ClientId client, Clock::time_point since) const {
-  const std::lock_guard lock(mutex_);
-  const auto found = greeted_unadvertised_.find(client);
-  return found != greeted_unadvertised_.end() && found->second >= since;
 }
 
 std::shared_ptr<const Topology::View> Topology::Refresh() {

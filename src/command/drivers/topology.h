@@ -11,7 +11,6 @@
 #include <string>
 #include <unordered_map>
 
-#include "base/fair_shares.h"
 #include "bson/builder.h"
 #include "command/drivers/set_signature.h"
 #include "replica/replica.h"
@@ -23,6 +22,7 @@ class Topology {
   struct View {
     // Whether drivers may choose this member.
     bool advertised() const { return primary || secondary; }
+    bool hidden() const;
     void AddVersion(bson::Builder& reply) const;
     // The fields of `hello` that describe the set. `primary_field` differs by its spelling.
     void AddRole(bson::Builder& reply, std::string_view primary_field) const;
@@ -39,11 +39,6 @@ class Topology {
   std::shared_ptr<const View> Current() const;
   // One atomic load.
   const SetSignature& signature() const { return *signature_; }
-  // The view for the handshake of a pooled connection of PyMongo's. See Driver.
-  std::shared_ptr<const View> GreetPooled(ClientId client);
-  // Whether the client has opened such a connection since then, while this member was not
-  // advertised.
-  bool GreetedUnadvertised(ClientId client, Clock::time_point since) const;
   // Looks at the replica now, and wakes the waiters if drivers would see a difference.
   std::shared_ptr<const View> Refresh();
 
@@ -78,7 +73,6 @@ class Topology {
       signatures_;  // One for each list of voters, kept for readers with no lock.
   std::atomic<const SetSignature*> signature_;
   std::unordered_map<int64_t, Done> waiters_;
-  std::unordered_map<ClientId, Clock::time_point> greeted_unadvertised_;  // The last time.
 
   // For each position that was committed at a tick, the last such tick.
   std::map<Position, int64_t> committed_at_ms_;

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from archive_tools import Archive, instant
-from harness import underway, wait_until
+from harness import TIMEOUT, underway, wait_until
 from own_disk import own_disk
 from replica_tools import SHORT_RETENTION, FaultyDisk, outrun_retention
 
@@ -214,3 +214,22 @@ def test_an_archiver_fills_a_gap_once_the_holder_of_its_log_returns(make_set, tm
         holder.start()
         wait_until(lambda: not archive.status()["gaps"], "the gap to be filled")
     assert archive.restore(make_set, during).client.shop.notes.distinct("_id") == ["in the gap"]
+
+
+def test_a_backup_and_a_base_pass_over_followers_that_cannot_flush(make_set, tmp_path):
+    """KB1855"""
+    members, disks = set_with_faulty_disks(make_set)
+    full = members.followers()
+    for member in full:
+        disks[member].fail("full", "store")
+    for attempt in range(3):
+        members.client.shop.notes.insert_one({})
+        underway("backup", tmp_path / f"saved{attempt}", "--uri", members.uri, timeout=TIMEOUT)
+    assert all("the store waits for room" in member.log() for member in full)
+    chosen = ["--from", full[0].address, "--uri", members.uri]
+    assert (
+        underway("backup", tmp_path / "no", *chosen, check=False, timeout=TIMEOUT).returncode == 1
+    )
+    with Archive(tmp_path / "archive", members.uri) as archive:
+        assert len(archive.files("bases")) == 1
+    members.kill_all()

@@ -2,12 +2,18 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import bson
 import pytest
 from bson import Int64
 from harness import wait_until
+from job_tools import make_leader
+from pymongo import ReadPreference
+from pymongo.errors import NotPrimaryError
+from pymongo.monitoring import CommandListener
 from raw_wire import MORE_TO_COME, Raw, ask, message
+from replication.test_placement import place
 from transaction_tools import RawTransaction, insert, no_room_for_large_messages
 
 ANY_ONE = {"q": {}, "limit": 1}
@@ -29,31 +35,54 @@ def greet(connection, driver, **fields):
     return connection.command(hello, "admin")
 
 
-def test_a_connection_that_pymongo_opened_too_early_is_replaced_and_never_writes(make_set):
+def test_a_connection_that_pymongo_opened_before_its_member_served_has_sessions(make_set):
+    """KB11"""
     members = make_set(3, start=False)
     early = members.members[0]
     early.start()
-    client = early.new_client(readPreference="primary")
-    assert not client.admin.command("hello")["secondary"]
-    with Raw(early) as pooled, Raw(early) as other_driver:
-        greet(pooled, "PyMongo|c", compression=[])
-        greet(other_driver, "nodejs", compression=[])
-        members.start()
+    sent = []
+    ignore = dict.fromkeys(("succeeded", "failed"), lambda *_: None)
+    started = {"started": lambda _, event: sent.append(event)}
+    client = early.new_client(event_listeners=[type("L", (CommandListener,), ignore | started)()])
+    with client.start_session() as session:
+        hello = client.admin.command("hello", session=session)
+        assert not hello["secondary"] and not client.topology_description.readable_servers
+        with pytest.raises(NotPrimaryError):
+            client.test.command("count", "c", session=session)
+    with Raw(early) as monitor, Raw(early) as other_driver:
+        assert not greet(monitor, "PyMongo|c")["secondary"]
+        assert not greet(other_driver, "nodejs", compression=[])["secondary"]
 
-        def leads():
-            if (leader := members.leader()) is not early:
-                leader.client.admin.command("replSetStepDown", 60, target=early.address)
-            return leader is early
+    make_leader(members.start(), early)
+    client.test.c.insert_one({})
+    assert "txnNumber" in sent[-1].command
+    assert sent[-1].server_connection_id == hello["connectionId"]
+    with client.start_session(causal_consistency=False) as session:
+        count = partial(client.test.c.count_documents, {})
+        assert session.with_transaction(count, read_preference=ReadPreference.PRIMARY) == 1
 
-        wait_until(leads)
-        assert pooled.command({"insert": "c", "documents": [{"_id": "no session"}]}) is None
-        assert other_driver.command({"insert": "c", "documents": [{"_id": "other"}]})["ok"]
 
-    def transaction():
-        with client.start_session() as session:
-            return session.with_transaction(lambda s: client.test.c.count_documents({}, session=s))
+def test_pymongo_has_sessions_on_a_hidden_member(make_set):
+    members = make_set(2)
+    (hidden,) = members.followers()
+    wait_until(lambda: place(members, {hidden: {"priority": 0, "hidden": True}}))
+    wait_until(lambda: hidden.hello().get("hidden"), "the member to be hidden")
+    client = hidden.new_client()
+    with client.start_session() as session:
+        assert client.admin.command("ping", session=session)["ok"]
 
-    assert wait_until(transaction) == 1
+
+def test_a_get_more_that_is_refused_for_room_keeps_its_cursor(lone):
+    """KB1920"""
+    lone.client.test.pages.insert_many({"_id": n, "pad": bytes(40_000)} for n in range(4))
+    first = ask(lone, {"find": "pages", "sort": {"_id": 1}, "batchSize": 1})["cursor"]
+    more = {"getMore": first["id"], "collection": "pages"}
+    with no_room_for_large_messages(lone):
+        for _ in range(3):
+            refusal = ask(lone, more)
+            assert refusal["code"] == 262 and "RetryableError" in refusal["errorLabels"]
+    rest = ask(lone, more)["cursor"]["nextBatch"]
+    assert [page["_id"] for page in first["firstBatch"] + rest] == [0, 1, 2, 3]
 
 
 def test_a_follower_asks_the_leader_what_a_node_client_may_have_seen(make_set):
@@ -212,3 +241,14 @@ def test_a_write_that_differs_in_any_part_is_not_taken_for_a_retry(lone, write, 
     assert ask(lone, write | difference | number).get("code") == 117
     assert ask(lone, write | number)["ok"]
     assert lone.client.test.alike.find_one()["n"] == 1
+
+
+def test_a_refusal_that_ends_the_cursor_invites_no_retry(make_set):
+    """KB1920"""
+    member = make_set(1, ["--cursor-memory-mb", 1]).leader()
+    member.client.test.pages.insert_many({"n": -n, "pad": bytes(40_000)} for n in range(100))
+    unsorted = ask(member, {"find": "pages", "sort": {"n": 1}, "batchSize": 0})["cursor"]
+    more = {"getMore": unsorted["id"], "collection": "pages", "batchSize": 1}
+    refusal = ask(member, more)
+    assert refusal["code"] == 262 and "RetryableError" not in refusal["errorLabels"]
+    assert ask(member, more)["codeName"] == "CursorNotFound"

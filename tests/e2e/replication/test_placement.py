@@ -158,3 +158,23 @@ def test_an_addition_shows_its_progress_and_time_left(make_set):
         adding = pool.submit(member_command, members, "add", joiner)
         wait_until(lambda: "secondsLeft" in status(joiner).get("catchUp", {}), "an estimate")
         assert "copying, " in adding.result().stderr
+
+
+def test_rebooted_voters_that_wait_for_a_remote_site_name_a_step_that_works(make_set):
+    """KB1347"""
+    members = make_set(5)
+    remote = members.followers()[:2]
+    voters = [member for member in members.members if member not in remote]
+    for member in remote:
+        wait_until(lambda m=member: place(members, {m: {"votes": 0, "priority": 0}}))
+    members.new_client(w=5).shop.c.insert_one({"_id": 1})
+    members.kill_all()
+    for member in voters:
+        member.clear_mark()
+        member.start()
+    wait_until(lambda: "naming only the voters" in status(voters[0]).get("note", ""), "the step")
+    for member in voters:
+        member.kill()
+        member.flags += ["--members", ",".join(voter.address for voter in voters)]
+        member.start()
+    assert members.leader().client.shop.c.distinct("_id") == [1]
