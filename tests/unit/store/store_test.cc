@@ -1,6 +1,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/set_version.h"
 #include "store/validate.h"
 #include "unit/store/fixture.h"
 
@@ -51,7 +52,8 @@ TEST_F(StoreTest, BecomesDurableAtABarrierOrWhenMemtablesFill) {
 TEST_F(StoreTest, RefusesANewerDirectoryUntouched) {
   Create();
   db_.reset();
-  std::ofstream(path() / "VERSION") << "underway-store 9\nwhatever comes next\n";
+  std::ofstream(path() / "VERSION")
+      << "underway-store " << kNewestSetVersion + 1 << "\nwhatever comes next\n";
   fs::create_directory(path() / "generation-9");
   const auto before = Listing(path());
   EXPECT_EQ(CodeOf([&] { Store::CheckVersion(path()); }), Code::kUnsupportedFormat);
