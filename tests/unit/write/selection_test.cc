@@ -26,7 +26,7 @@ struct Paused {
         statement{.filter = filter, .update = update, .sort = sort, .multi = first_by == nullptr},
         permit(services.large_selection),
         draft(services.sequencer, term, ns),
-        selection(action, draft.basis(), services, operation, permit) {}
+        selection(action, draft.basis(), services, operation, permit, SIZE_MAX) {}
 
   // Nothing if it has a conflict.
   std::optional<StatementResult> Commit() {
