@@ -1,6 +1,7 @@
 """Measures one member whose data is mostly not in memory, and prints a line for each step.
 
 read     reads by _id, evenly over all invoices, flat out
+steady   the same, at --rate
 reads    the generator's usual reads, flat out
 beside   reads of the newest invoices, alone and then beside a third of --rate of cold ones
 writes   inserts, updates and deletes, flat out
@@ -11,18 +12,22 @@ unique   the same, of a unique index
 rows     the same, on a field that has no column
 migrate  a migration at that rate
 
+With --memory-mb the member has a real limit. Otherwise its tables are dropped from the kernel's
+cache four times a second, and it sees unused memory, so it makes no direct reads.
+
 Bytes written include the compactions that were still due when the traffic ended. The last lines
 are a table of medians and ranges.
 """
 
 import argparse
+import contextlib
 import os
 import shutil
 import subprocess
 import tempfile
 from pathlib import Path
 
-from cold_meter import IMMUTABLE, Meter
+from cold_meter import IMMUTABLE, Meter, evict, memory_limit
 from cold_steps import STEPS, Steps
 from peak_results import Summary
 from pinned_sets import Layout, System, running
@@ -39,11 +44,12 @@ def parse_arguments() -> argparse.Namespace:
     add("--documents", type=int, default=12_000_000, help="invoices of 1 KB")
     add("--cache-mb", type=int, default=600)
     add("--cores", type=int, default=6, help="for the member; the generator gets the rest")
-    add("--rate", type=int, default=60_000, help="writes a second, unless flat out")
+    add("--rate", type=int, default=60_000, help="a second, unless flat out")
     add("--sessions", type=int, default=512, help="flat out; a high rate gets more")
     add("--seconds", type=float, default=30, help="of each step, or before its job")
     add("--warm-up", type=float, default=5)
     add("--warm", action="store_true", help="leave the tables in the kernel's cache")
+    add("--memory-mb", type=int, help="limit the member's memory, with that cache; needs root")
     add("--audit", action="store_true", help="end each turn with the slow audit")
     add("--underway", type=Path, default=ROOT / "build/underway", help="the member's binary")
     add("--generator", type=Path, help="its binary, if another")
@@ -102,12 +108,16 @@ def measure(options: argparse.Namespace) -> Summary:
             out.mkdir(exist_ok=True)
             with tempfile.TemporaryDirectory(prefix="cold-", dir=scratch) as folder:
                 rewind(options, Path(folder))
-                with running(system, layout, out, kept=Path(folder)) as (member,):
+                with contextlib.ExitStack() as stack:
+                    (member,) = stack.enter_context(running(system, layout, out, kept=Path(folder)))
+                    if options.memory_mb:
+                        stack.enter_context(memory_limit(member.process.pid, options.memory_mb))
+                        evict(Path(folder))  # Pages that are cached already count for others.
+                    stack.callback(member.kill)
                     meter = Meter(member.process.pid, options.port + 1)
                     steps = Steps(options, layout, meter, Path(folder), out)
                     for number, step in enumerate(options.steps, 1):
                         summary.add(system.name, step, steps.run_step(number, step))
-                    member.kill()
     return summary
 
 

@@ -16,18 +16,40 @@ EVICTION_SECONDS = 0.25
 IDLE_CORES = 0.05
 
 
+def evict(folder: Path) -> None:
+    for parent, _, names in os.walk(folder):
+        for name in filter(lambda name: name.endswith(IMMUTABLE), names):
+            with contextlib.suppress(FileNotFoundError), Path(parent, name).open() as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+@contextlib.contextmanager
+def memory_limit(pid: int, megabytes: int) -> Iterator[None]:
+    """Moves the process into a new control group, which needs root. It must end in the block."""
+    own = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().split())
+    if "memory" in own:
+        parent, setting = Path("/sys/fs/cgroup/memory" + own["memory"]), "memory.limit_in_bytes"
+    else:  # In version 2, a group that has processes cannot limit its children.
+        parent, setting = Path("/sys/fs/cgroup"), "memory.max"
+    group = parent / f"underway-cold-{pid}"
+    group.mkdir()
+    try:
+        (group / setting).write_text(str(megabytes << 20))
+        (group / "cgroup.procs").write_text(str(pid))
+        yield
+    finally:
+        group.rmdir()
+
+
 @contextlib.contextmanager
 def evicting(folder: Path) -> Iterator[None]:
     ended = threading.Event()
 
-    def evict() -> None:
+    def repeat() -> None:
         while not ended.wait(EVICTION_SECONDS):
-            for parent, _, names in os.walk(folder):
-                for name in filter(lambda name: name.endswith(IMMUTABLE), names):
-                    with contextlib.suppress(FileNotFoundError), Path(parent, name).open() as file:
-                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            evict(folder)
 
-    thread = threading.Thread(target=evict)
+    thread = threading.Thread(target=repeat)
     thread.start()
     try:
         yield

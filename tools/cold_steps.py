@@ -32,7 +32,7 @@ AT_A_RATE: dict[str, Flags] = {
     "rows": {"--job": "index", "--index-key": '{"note": 1}'},
     "migrate": {"--job": "migrate"},
 }
-STEPS = [*FLAT_OUT, "beside", *AT_A_RATE]
+STEPS = [*FLAT_OUT, "steady", "beside", *AT_A_RATE]
 WRITE_SHARE = 0.95  # At a rate. The few reads are there for their latency.
 # At a rate, writes get half of the sessions. Those must not run out before writes take this long.
 LONGEST_WRITE_SECONDS = 0.025
@@ -70,6 +70,7 @@ def costs(used: Usage) -> Figures:
     return {
         "µs each": 1e6 * counts["processor"] / operations,
         "disk reads each": counts["table_reads_total"] / operations,
+        "of which direct": counts.get("direct_reads_total", 0) / operations,
         "bytes read each": counts["read_bytes"] / operations,
     }
 
@@ -105,7 +106,8 @@ class Steps:
         return Generator(pinned(cores, words), self.out / f"{number}-{name}.json")
 
     def cold(self) -> contextlib.AbstractContextManager[None]:
-        return contextlib.nullcontext() if self.options.warm else evicting(self.data)
+        left = self.options.warm or self.options.memory_mb
+        return contextlib.nullcontext() if left else evicting(self.data)
 
     def run_step(self, number: int, step: str) -> Figures:
         figures = self.run_beside(number) if step == "beside" else self.run_traffic(number, step)
@@ -116,6 +118,8 @@ class Steps:
         rate = round(self.options.rate / WRITE_SHARE)
         at_rate = AT_A_RATE.get(step, {}) | {"--rate": rate, "--write-share": WRITE_SHARE}
         at_rate["--sessions"] = max(self.options.sessions, round(2 * rate * LONGEST_WRITE_SECONDS))
+        if step == "steady":
+            at_rate = FLAT_OUT["read"] | {"--rate": self.options.rate}
         generator = self.start(number, step, FLAT_OUT.get(step, at_rate))
         first = self.meter.read()
         with self.cold():

@@ -28,6 +28,9 @@
 #include "wire/message.h"
 #include "wire/skimmer.h"
 
+namespace underway::engine {
+class Misses;
+}
 namespace underway::write {
 enum class Sharing : uint8_t;
 }
@@ -109,7 +112,8 @@ class Call : public std::enable_shared_from_this<Call> {
   Position position() const { return position_; }
   void set_position(Position position) { position_ = position; }
 
-  // Runs the command's handler here, and again in a pool if it turns out long or needs the disk.
+  // Runs the command's handler here. It runs again once the blocks that it missed have been read,
+  // or in a pool if it turns out long.
   void Execute();
   void RunIn(Pool& pool, Step step);
   // For a handler that will wait, and first has work that may be long. Runs `check` under the
@@ -180,6 +184,7 @@ class Call : public std::enable_shared_from_this<Call> {
   void KeepUnread(const wire::Skimmer& message);
   void Run(const Step& step);
   std::optional<Error> Attempt(const Step& step);
+  void AwaitDisk(engine::Misses misses);
   void Enter(Pool& pool, Step step, bool brief);
   void Work(uint64_t wait, const Step& step);
   uint64_t Park();
@@ -225,6 +230,7 @@ class Call : public std::enable_shared_from_this<Call> {
 
   uint64_t wait_ = 0;  // Counts the waits that have ended, so that a late result is recognized.
   std::optional<ListedCalls::iterator> listing_;
+  uint8_t disk_rounds_ = 0;
   bool waiting_ = false;
   bool stepping_ = false;  // On the connection's thread.
   bool pooled_ = false;

@@ -5,7 +5,8 @@
 
 #include "base/disk_wait.h"
 #include "base/memory_account.h"
-#include "command/fetch_queue.h"
+#include "engine/block_reads.h"
+#include "engine/read_choice.h"
 #include "member/member.h"
 #include "member/repair.h"
 #include "store/store.h"
@@ -38,7 +39,7 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
       tools_pool_("tools", options.query_threads),
       check_pool_("check", kCheckThreads),
       disk_pool_("disk-read", kDiskThreads),
-      fetches_(std::make_unique<FetchQueue>(member.store(), disk_pool_)),
+      block_reads_(std::make_shared<engine::SharedReads>(disk_pool_, options.max_queued_requests)),
       status_pool_("status", kStatusThreads),
       records_pool_("job-records", kStatusThreads) {
   // Cursors that hold all they may must leave room for requests. A raised limit raises the budget.
@@ -51,6 +52,7 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
   topology_->Refresh();
   wire::SharedState& shared = server.shared();
   shared.make_handler = [this](wire::Connection& connection) {
+    engine::BlockReads::Attach(block_reads_);
     return std::make_unique<Client>(*this, connection);
   };
   shared.peer_magic = replica::kPeerMagic;
@@ -66,6 +68,7 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
     snapshot_relief_.Tick();
     unconfirmed_logins_.Confirm();
     outputs_.Sweep();
+    ChooseReads();
   });
 }
 
@@ -136,6 +139,11 @@ void Service::AwaitWaitingWrites() {
     });
     return !monitored;
   });
+}
+
+void Service::ChooseReads() {
+  block_reads_->share_through_cache =
+      engine::ShareThroughCache(member_.store().statistics().table_bytes, runtime::Memory::Read());
 }
 
 // A driver waits for ever on a member that still answers its monitor. After a network error it

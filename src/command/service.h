@@ -27,13 +27,15 @@
 #include "runtime/timer.h"
 #include "wire/server.h"
 
+namespace underway::engine {
+struct SharedReads;
+}  // namespace underway::engine
+
 namespace underway::watch {
 class Streams;
 }  // namespace underway::watch
 
 namespace underway::command {
-
-class FetchQueue;
 
 // The release of MongoDB whose protocol this is.
 // From this one on, mongorestore asks a server to keep empty timestamps.
@@ -84,8 +86,8 @@ class Service {
   // Of requests, in any of the pools.
   runtime::FairQueue& turns() { return turns_; }
   Pool& parse_pool() { return parse_pool_; }
+  const std::shared_ptr<engine::SharedReads>& block_reads() const { return block_reads_; }
   // For short reads that must wait for the disk.
-  FetchQueue& fetches() { return *fetches_; }
   Pool& disk_pool() { return disk_pool_; }
   Pool& query_pool() { return query_pool_; }
   // Where each getMore begins. See LongTurn.
@@ -108,6 +110,7 @@ class Service {
   void ForEachCall(const Client::Visitor& visit) const;
 
  private:
+  void ChooseReads();
   void ReleaseHungClients();
 
   const Options options_;
@@ -142,7 +145,7 @@ class Service {
   Pool tools_pool_;  // For backups, archivers and mirrors.
   Pool check_pool_;
   Pool disk_pool_;
-  const std::unique_ptr<FetchQueue> fetches_;
+  const std::shared_ptr<engine::SharedReads> block_reads_;
   Pool status_pool_;
   Pool records_pool_;
   Outputs outputs_{member_};

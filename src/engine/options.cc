@@ -73,11 +73,11 @@ class WarningLogger : public rocksdb::Logger {
 
 }  // namespace
 
-// The other half is for connections.
+// RocksDB, lookups and direct reads each have so many. The other half is for connections.
 int TableFileLimit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  return static_cast<int>(std::clamp<rlim_t>(limit.rlim_cur / 4, 32, 1 << 18));
+  return static_cast<int>(std::clamp<rlim_t>(limit.rlim_cur / 6, 32, 1 << 18));
 }
 
 std::shared_ptr<rocksdb::Cache> NewBlockCache(uint64_t bytes) {

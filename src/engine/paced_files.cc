@@ -12,6 +12,7 @@
 
 #include "base/metrics.h"
 #include "base/pages.h"
+#include "engine/block_reads.h"
 #include "engine/delete_scheduler.h"
 #include "engine/table_reads.h"
 #include "runtime/task.h"
@@ -92,6 +93,8 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
 
   IOStatus Read(uint64_t offset, size_t size, const IOOptions& options, rocksdb::Slice* result,
                 char* scratch, IODebugContext* debug) const override {
+    // BlockReads counts those that miss.
+    if (Misses::AreNoted()) return target()->Read(offset, size, options, result, scratch, debug);
     IOStatus status;
     Task* task = Task::Current();
     if (task == nullptr) {

@@ -90,13 +90,13 @@ class TableLookup::Opened {
   Outcome Find(Sought& sought, rocksdb::PinnableSlice& value) {
     HeldBlock held;
     if (filter_) {
-      const auto filter = Contents((*filter_)[filter_->Find(sought.key)], sought, held);
+      const auto filter = Contents((*filter_)[filter_->Find(sought.key)], held);
       if (!filter) return Outcome::kRefused;
       if (!BloomFilter::MayHold(*filter, sought.hash)) return Outcome::kAbsent;
     }
     // The versions of a key may fill several blocks.
     for (size_t number = index_.Find(sought.key); number < index_.size(); ++number) {
-      const auto contents = Contents(index_[number], sought, held);
+      const auto contents = Contents(index_[number], held);
       if (!contents) return Outcome::kRefused;
       Block index(*contents);
       index.SkipToward(sought.key, Block::Kind::kIndex, summary_.index_tag_bytes);
@@ -115,15 +115,16 @@ class TableLookup::Opened {
   sst::Input input() const { return {*file_, table_.path_, table_.size_}; }
 
   // Empty if it is refused.
-  HeldBlock Read(Handle handle, const Sought& sought) const {
+  HeldBlock Read(Handle handle, bool worth_caching) const {
     if (handle.size > table_.size_) sst::Damaged();
     absl::FixedArray<char, kStackBytes> room(handle.size + sst::kTrailerBytes);
     rocksdb::Slice read;
+    rocksdb::IOOptions options;
+    if (worth_caching) options.type = kWorthCaching;
     const rocksdb::IOStatus status =
-        file_->Read(handle.offset, room.size(), {}, &read, room.data(), nullptr);
+        file_->Read(handle.offset, room.size(), options, &read, room.data(), nullptr);
     if (IsRefusal(status)) return {};
     if (!status.ok()) throw ToError(status, "read " + table_.path_);
-    if (sought.waits_once) Operation::Current()->AvoidDisk();
     const sst::StoredBlock stored(read.ToStringView(), handle, table_.path_);
     HeldBlock block(stored.size());
     stored.Unpack(block.data());
@@ -131,14 +132,13 @@ class TableLookup::Opened {
   }
 
   // Valid while `held` and the table are. None if it is refused.
-  std::optional<std::string_view> Contents(Partitions::Part& part, const Sought& sought,
-                                           HeldBlock& held) {
+  std::optional<std::string_view> Contents(Partitions::Part& part, HeldBlock& held) {
     if (part.kept.load(std::memory_order_acquire)) return part.contents;
     TableMemory& memory = table_.memory_;
     const TableMemory::Key key{table_.id_, part.handle.offset};
     held = memory.Find(key);
     if (!held) {
-      held = Read(part.handle, sought);
+      held = Read(part.handle, /*worth_caching=*/true);
       if (!held) return std::nullopt;
       memory.Add(key, held);
     }
@@ -157,7 +157,7 @@ class TableLookup::Opened {
     const TableMemory::Key key{table_.id_, handle.offset};
     HeldBlock held = table_.memory_.Find(key);
     if (!held) {
-      held = Read(handle, sought);
+      held = Read(handle, /*worth_caching=*/false);
       if (!held) return Outcome::kRefused;
       if (sought.fills_cache) table_.memory_.AddData(key, held);
     }

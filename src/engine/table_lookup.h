@@ -24,8 +24,6 @@ struct Sought {
   std::string_view key;
   uint64_t sequence = 0;  // Later versions are not seen.
   bool fills_cache = true;
-  // After its next read, the thread's Operation is to avoid the disk.
-  bool waits_once = false;
   uint64_t hash = 0;            // BloomFilter::Hash of the key.
   bson::OverlayChain overlays;  // Met so far.
 };

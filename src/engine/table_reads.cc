@@ -13,7 +13,10 @@
 
 #include "base/disk_wait.h"
 #include "base/error.h"
+#include "base/pages.h"
+#include "engine/block_reads.h"
 #include "engine/device_probe.h"
+#include "engine/open_file.h"
 #include "engine/table_blocks.h"
 
 namespace underway::engine {
@@ -28,16 +31,10 @@ constexpr size_t kMaxShortReadBytes = 1 << 20;
 // A larger read is made in pieces, or on a slow disk it would pass for one that hangs.
 constexpr size_t kMaxJudgedBytes = 512 << 10;
 
-// A needless trip to the disk pool costs a fraction of what a refused read does.
-constexpr int kGuessesPerRefusal = 24;
-constexpr int kGuessesPerRightGuess = 4;
-constexpr int kMostGuesses = 8 * kGuessesPerRefusal;
+// The kernel may cut a request to read ahead to this, or to any more that the device allows.
+constexpr size_t kSureReadAheadBytes = 128 << 10;
 
 constexpr std::string_view kRefusal = "the read would wait for the disk";
-
-thread_local int guesses_left = 0;
-
-void EarnGuesses(int guesses) { guesses_left = std::min(guesses_left + guesses, kMostGuesses); }
 
 bool AvoidsDisk() { return Operation::Current() != nullptr && Operation::Current()->avoids_disk(); }
 
@@ -53,19 +50,50 @@ IOStatus FromErrno(const std::string& path) {
   return IOStatus::IOError(path, reason);
 }
 
+// The whole comes first, so that a device which allows it gets one request. The pieces then find
+// their pages under way.
+void ReadAhead(uint64_t offset, size_t size, const auto& ask) {
+  ask(offset, size);
+  const uint64_t end = offset + size;
+  uint64_t at = offset - offset % kPageBytes;
+  while ((at += kSureReadAheadBytes) < end)
+    ask(at, std::min<size_t>(kSureReadAheadBytes, end - at));
+}
+
+// A run or a column file.
+class OtherFile : public rocksdb::FSRandomAccessFileOwnerWrapper {
+ public:
+  using FSRandomAccessFileOwnerWrapper::FSRandomAccessFileOwnerWrapper;
+
+  IOStatus Prefetch(uint64_t offset, size_t size, const rocksdb::IOOptions& options,
+                    rocksdb::IODebugContext* debug) override {
+    ReadAhead(offset, size, [&](uint64_t at, size_t bytes) {
+      target()->Prefetch(at, bytes, options, debug).PermitUncheckedError();
+    });
+    return IOStatus::OK();
+  }
+};
+
 class ReadOnlyFile : public rocksdb::FSRandomAccessFile {
  public:
-  ReadOnlyFile(std::string path, int fd) : path_(std::move(path)), fd_(fd) {}
-  ~ReadOnlyFile() override { close(fd_); }
+  ReadOnlyFile(std::string path, int fd)
+      : path_(std::move(path)), file_(std::make_shared<OpenFile>(fd)) {}
 
-  IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& /*options*/,
+  IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& options,
                 rocksdb::Slice* result, char* scratch,
                 rocksdb::IODebugContext* /*debug*/) const override {
     *result = {scratch, 0};
-    if (size > kMaxInlineReadBytes && AvoidsDisk()) return Refuse();
-    int flags = AvoidsDisk() ? RWF_NOWAIT : 0;
+    if (AvoidsDisk()) {
+      const bool worth_caching = options.type == kWorthCaching;
+      if (size > kMaxInlineReadBytes ||
+          !BlockReads::TryRead(file_, offset, {scratch, size}, worth_caching)) {
+        return Refuse();
+      }
+      *result = {scratch, size};
+      return IOStatus::OK();
+    }
     // Only a request's reads are judged: those of background work are large, and may be paced.
-    const bool judged = Operation::Current() != nullptr && flags == 0;
+    const bool judged = Operation::Current() != nullptr;
     const size_t most = judged ? kMaxJudgedBytes : size;
     size_t done = 0;
     int failures = 0;
@@ -73,14 +101,9 @@ class ReadOnlyFile : public rocksdb::FSRandomAccessFile {
       std::optional<DiskWait> wait;
       if (judged) wait.emplace();
       const iovec rest{scratch + done, std::min(size - done, most)};
-      const ssize_t got = preadv2(fd_, &rest, 1, static_cast<off_t>(offset + done), flags);
+      const ssize_t got = preadv2(fd_, &rest, 1, static_cast<off_t>(offset + done), 0);
       if (got > 0) {
         done += got;
-      } else if (flags != 0 && (got == 0 || errno == EAGAIN)) {
-        EarnGuesses(kGuessesPerRefusal);
-        return Refuse();
-      } else if (flags != 0) {
-        flags = 0;  // Some file systems, such as tmpfs, cannot tell.
       } else if (got == 0) {
         break;
       } else if (errno != EINTR) {
@@ -96,7 +119,9 @@ class ReadOnlyFile : public rocksdb::FSRandomAccessFile {
 
   IOStatus Prefetch(uint64_t offset, size_t size, const rocksdb::IOOptions& /*options*/,
                     rocksdb::IODebugContext* /*debug*/) override {
-    if (!AvoidsDisk()) readahead(fd_, static_cast<off_t>(offset), size);
+    if (AvoidsDisk()) return IOStatus::OK();
+    ReadAhead(offset, size,
+              [this](uint64_t at, size_t bytes) { readahead(fd_, static_cast<off_t>(at), bytes); });
     return IOStatus::OK();
   }
 
@@ -112,7 +137,8 @@ class ReadOnlyFile : public rocksdb::FSRandomAccessFile {
 
  private:
   const std::string path_;
-  const int fd_;
+  const std::shared_ptr<const OpenFile> file_;
+  const int fd_ = file_->fd();
 };
 
 // The manifest and the other small files, whose bad sectors are damage too.
@@ -179,7 +205,9 @@ class LocalFiles : public rocksdb::FileSystemWrapper {
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
                                rocksdb::IODebugContext* debug) override {
     if (!path.ends_with(".sst") || options.use_direct_reads) {
-      return target()->NewRandomAccessFile(path, options, file, debug);
+      IOStatus status = target()->NewRandomAccessFile(path, options, file, debug);
+      if (status.ok()) *file = std::make_unique<OtherFile>(std::move(*file));
+      return status;
     }
     // A table that was opened with a failed read could stay open without its properties.
     if (AvoidsDisk()) return Refuse();
@@ -206,12 +234,6 @@ class LocalFiles : public rocksdb::FileSystemWrapper {
 bool IsRefusal(const rocksdb::Status& status) {
   return status.IsIOError() && status.getState() != nullptr && status.getState() == kRefusal;
 }
-
-void NoteDiskNeeded() { EarnGuesses(kGuessesPerRightGuess); }
-
-bool ExpectsDisk() { return guesses_left > 0; }
-
-void NoteDiskExpected() { --guesses_left; }
 
 bool TooLargeToRead(size_t bytes) {
   if (bytes <= kMaxInlineReadBytes || !AvoidsDisk()) return false;

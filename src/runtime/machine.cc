@@ -113,6 +113,11 @@ void LowerToLimit(Memory& memory, const fs::path& limit_file, std::span<const ch
   const uint64_t left = used ? limit - std::min(limit, static_cast<uint64_t>(*used)) : 0;
   memory.total_bytes = std::min(memory.total_bytes, limit);
   memory.available_bytes = std::min(memory.available_bytes, left);
+  uint64_t all = 0;
+  if (std::ifstream(limit_file.parent_path() / "memory.current") >> all ||
+      std::ifstream(limit_file.parent_path() / "memory.usage_in_bytes") >> all) {
+    memory.free_bytes = std::min(memory.free_bytes, limit - std::min(limit, all));
+  }
 }
 
 }  // namespace
@@ -151,8 +156,9 @@ int64_t Machine::Moved(Direction direction) const {
 
 Memory Memory::Read(const fs::path& root) {
   const double available_kib = Field(root / "proc/meminfo", "MemAvailable:").value_or(0);
+  const double free_kib = Field(root / "proc/meminfo", "MemFree:").value_or(0);
   Memory memory{static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)),
-                static_cast<uint64_t>(available_kib) << 10};
+                static_cast<uint64_t>(available_kib) << 10, static_cast<uint64_t>(free_kib) << 10};
   for (const fs::path& group : Groups(root, "memory")) {
     LowerToLimit(memory, group / "memory.max", kHeldFields);
     LowerToLimit(memory, group / "memory.high", kHeldFields);  // Past it, the group is throttled.

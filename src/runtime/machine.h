@@ -40,6 +40,7 @@ struct Memory {
 
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;  // Free, or caching files. 0 if that cannot be told.
+  uint64_t free_bytes = 0;       // Not even caching files.
 };
 
 }  // namespace underway::runtime

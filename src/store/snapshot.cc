@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/operation.h"
+#include "engine/block_reads.h"
 #include "store/database.h"
 #include "store/rocks.h"
 #include "store/schema.h"
@@ -78,8 +79,12 @@ void CollectionView::Prefetch(std::span<const std::string_view> doc_keys) const 
   Database& database = *snapshot_->database_;
   const std::string base = SectionBase(layout().live.documents().prefix, Section::kData);
   database.values().PrefetchValues(base, doc_keys);
-  if (Operation::Current() == nullptr || Operation::Current()->avoids_disk()) return;
-  // A read that may not wait still starts the disk, so all of them are under way at once.
+  if (Operation::Current() == nullptr) return;
+  // A read that is refused starts the disk, or is noted, so all of them are under way at once.
+  const bool noted = Operation::Current()->avoids_disk();
+  if (noted && !(engine::Misses::AreNoted() && engine::BlockReads::Current()->expects_misses())) {
+    return;
+  }
   const Family family = layout().live.documents().prefix.family;
   const auto starts_disk = [&](std::string_view key) {
     Operation probe;
@@ -96,7 +101,7 @@ void CollectionView::Prefetch(std::span<const std::string_view> doc_keys) const 
     const std::string key = base + std::string(doc_key);
     if (database.values().MayHold(key)) continue;
     needless = starts_disk(key) ? 0 : needless + 1;
-    if (needless == kMostNeedlessReads) return;
+    if (needless == kMostNeedlessReads && !noted) return;
   }
 }
 

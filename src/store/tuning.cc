@@ -21,7 +21,7 @@ struct NamedFamily {
   engine::FamilyTraits traits;
 };
 
-constexpr engine::FamilyTraits kOfDocuments{.block_bytes = 8192,
+constexpr engine::FamilyTraits kOfDocuments{.block_bytes = 4096,
                                             .point_reads = true,
                                             .whole_filters = true,
                                             .scattered_updates = true,

@@ -1,29 +1,36 @@
-// Brings documents into the cache of values, with their disk reads under way together. That costs
-// half the processor time of waiting for each alone.
+// Brings one document into the cache of values, in steps that never wait for the disk. One thread.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include <span>
+#include <memory>
+#include <optional>
 #include <string>
 
+#include "engine/family_lookup.h"
 #include "store/snapshot.h"
 
 namespace underway::store {
 
 class ColdFetch {
  public:
-  struct Wanted {
-    catalog::CollectionId collection;
-    std::string id_key;
-  };
-  using Done = absl::FunctionRef<void(size_t number, bool needed_disk)>;
+  // The collection is the snapshot's.
+  ColdFetch(std::shared_ptr<const Snapshot> snapshot, const CollectionView& collection,
+            std::string id_key);
+  ColdFetch(const ColdFetch&) = delete;
+  ColdFetch& operator=(const ColdFetch&) = delete;
 
-  // Calls `done` once for each, as soon as it has ended. A failure is left for the next reader.
-  static void Run(const Snapshot& snapshot, std::span<const Wanted> wanted, Done done);
+  // Goes on until a read is refused, and returns whether it has ended instead. A failure ends it,
+  // and is left for the next reader.
+  bool Advance() noexcept;
 
  private:
-  class One;
+  void Begin(Prefix prefix, std::string_view cluster_key);
+
+  const std::shared_ptr<const Snapshot> snapshot_;
+  const CollectionView& collection_;
+  const std::string id_key_;
+  Family family_ = Family::kDocuments;
+  std::string key_;
+  std::optional<engine::FamilyLookup::Search> search_;
 };
 
 }  // namespace underway::store

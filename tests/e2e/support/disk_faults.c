@@ -6,15 +6,20 @@
 // a directory reports 16 MiB free. With "drip TEXT", their tables are read at 4 MB/s.
 // With "stop TEXT", reads of the log's kind, by pread, do not return.
 // With "thin TEXT", one writeback of a table finds no space, and its bytes are lost. That fault
-// removes the file that names it.
+// removes the file that names it. With "late TEXT", their direct reads do not end.
+// With SHORT_OF_MEMORY set, the machine seems to have no room to cache files.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <pthread.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -94,4 +99,55 @@ ssize_t preadv2(int fd, const struct iovec* parts, int count, off_t offset, int 
     usleep(parts->iov_len / 4);
   }
   return NEXT(preadv2)(fd, parts, count, offset, flags);
+}
+
+FILE* fopen64(const char* path, const char* mode) {
+  const char* other = getenv("SHORT_OF_MEMORY");
+  return NEXT(fopen64)(other != NULL && strcmp(path, "/proc/meminfo") == 0 ? other : path, mode);
+}
+
+static long Call(long number, const long* with) {
+  static long (*next)(long, ...);
+  if (__atomic_load_n(&next, __ATOMIC_RELAXED) == NULL) {
+    __atomic_store_n(&next, NEXT(syscall), __ATOMIC_RELAXED);
+  }
+  return __atomic_load_n(&next, __ATOMIC_RELAXED)(number, with[0], with[1], with[2], with[3],
+                                                  with[4], with[5]);
+}
+
+struct LateRead {
+  long context;
+  struct iocb read;
+};
+
+static void* BeginLate(void* argument) {
+  struct LateRead* late = argument;
+  while (Fails("late", late->read.aio_fildes, 0)) usleep(1000);
+  struct iocb* read = &late->read;
+  Call(SYS_io_submit, (long[6]){late->context, 1, (long)&read});
+  free(late);
+  return NULL;
+}
+
+// It takes one read at a time, as the kernel may.
+static long Submit(long context, struct iocb* read) {
+  if (Fails("read", read->aio_fildes, EIO)) return -1;
+  if (!Fails("late", read->aio_fildes, 0)) {
+    return Call(SYS_io_submit, (long[6]){context, 1, (long)&read});
+  }
+  struct LateRead* late = malloc(sizeof *late);
+  *late = (struct LateRead){context, *read};
+  pthread_t thread;
+  pthread_create(&thread, NULL, BeginLate, late);
+  pthread_detach(thread);
+  return 1;
+}
+
+long syscall(long number, ...) {
+  long with[6];
+  va_list rest;
+  va_start(rest, number);
+  for (int i = 0; i < 6; ++i) with[i] = va_arg(rest, long);
+  va_end(rest);
+  return number == SYS_io_submit ? Submit(with[0], *(struct iocb**)with[2]) : Call(number, with);
 }

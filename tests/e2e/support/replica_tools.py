@@ -133,6 +133,12 @@ class FaultyDisk:
         preload(member, "disk_faults")
         member.env["DISK_FAULT"] = str(self.rule)
 
+    def lack_memory(self):
+        """From its next start on, the member finds its store too large for the kernel's cache."""
+        report = self.rule.with_suffix(".meminfo")
+        report.write_text("MemFree: 0 kB\nMemAvailable: 4 kB\n")
+        self.member.env["SHORT_OF_MEMORY"] = str(report)
+
     def fail(self, kind, folder):
         draft = self.rule.with_suffix(".new")  # So that one fault follows another with no gap.
         draft.write_text(f"{kind} {self.member.dir.resolve() / folder}")

@@ -110,11 +110,14 @@ TEST_F(MachineTest, MemoryIsTheLeastOfTheMachineAndItsGroups) {
   Write("proc/self/cgroup", "4:memory:/old\n0::/slice/service\n");
   Write("sys/fs/cgroup/slice/service/memory.max", "max\n");
   EXPECT_EQ(read().available_bytes, 50 << 10);
+  EXPECT_EQ(read().free_bytes, 10 << 10);
 
   Write("sys/fs/cgroup/slice/memory.max", "9000\n");
   Write("sys/fs/cgroup/slice/memory.stat", "anon 2000\nfile 6000\n");
   EXPECT_EQ(read().total_bytes, 9000);
   EXPECT_EQ(read().available_bytes, 7000);
+  Write("sys/fs/cgroup/slice/memory.current", "8500\n");
+  EXPECT_EQ(read().free_bytes, 500);
 
   Write("sys/fs/cgroup/slice/memory.high", "8000\n");
   EXPECT_EQ(read().total_bytes, 8000);

@@ -1,0 +1,139 @@
+"""A member whose store is too large for the kernel's cache reads its blocks directly."""
+
+import os
+import re
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import wait_until
+from pymongo.errors import OperationFailure
+from replica_tools import FaultyDisk, await_log, overwrite
+
+COUNT = 1500
+
+
+class ColdSet:
+    """Every member has the documents in tables, and in no cache. Each has a block of its own."""
+
+    def __init__(self, make_set, size=1, **form):
+        self.set = make_set(size, start=False)
+        self.disks, self.ports = {}, {}
+        for member in self.set.members:
+            self.ports[member] = self.set.reserve_port()
+            member.flags = [*member.flags, "--http", f"127.0.0.1:{self.ports[member]}"]
+            self.disks[member] = FaultyDisk(member)
+            self.disks[member].lack_memory()
+        db = self.set.start().client.test
+        db.command("create", "cold", **form)
+        db.cold.create_index("customer")
+        self.stored = [
+            {"_id": i, "firm": i % 7, "customer": i % 150, "pad": os.urandom(3800)}
+            for i in range(COUNT)
+        ]
+        db.cold.insert_many(self.stored)
+        self.set.wait_until_caught_up()
+        for member in self.set.members:
+            member.stop()
+        self.member = self.set.start().leader()
+        self.disk = self.disks[self.member]
+        self.cold = self.member.new_client(retryReads=False, readPreference="primary").test.cold
+        self.unread = iter(self.stored)
+        wait_until(self.reads_directly, "the member to choose direct reads", interval=0.2)
+        self.evict()
+
+    def tables(self):
+        return list((self.member.dir / "store").glob("*/*.sst"))
+
+    def evict(self):
+        for path in self.tables():
+            with path.open() as table:
+                os.fsync(table.fileno())
+                os.posix_fadvise(table.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def metric(self, name):
+        with urllib.request.urlopen(f"http://127.0.0.1:{self.ports[self.member]}/metrics") as page:
+            return int(re.search(rf"^underway_{name} (\d+)", page.read().decode(), re.M)[1])
+
+    def read(self, count):
+        for _ in range(count):
+            document = next(self.unread)
+            assert self.cold.find_one({"_id": document["_id"]}) == document
+
+    def reads_directly(self):
+        self.evict()
+        self.read(2)
+        return self.metric("direct_reads_total") > 0
+
+
+@pytest.fixture(autouse=True)
+def _needs_a_disk(tmp_path):
+    if os.stat(tmp_path).st_dev >> 8 == 0:
+        pytest.skip("the temporary folder is not on a block device")
+
+
+@pytest.mark.parametrize("form", [{}, {"storageFormat": 2, "clusterBy": "firm"}])
+def test_reads_updates_and_queries_get_their_documents(make_set, form):
+    cold = ColdSet(make_set, **form)
+    before = cold.metric("direct_reads_total")
+    cold.read(100)
+    for _ in range(100):
+        document = next(cold.unread)
+        found = cold.cold.find_one_and_update({"_id": document["_id"]}, {"$inc": {"firm": 1}})
+        assert found == document
+        document["firm"] += 1
+    by_id = cold.metric("direct_reads_total")
+    assert by_id - before > 130
+    for customer in range(30):
+        found = sorted(cold.cold.find({"customer": customer}), key=lambda each: each["_id"])
+        assert found == cold.stored[customer::150]
+    assert cold.metric("direct_reads_total") - by_id > 100
+
+
+def test_a_transaction_keeps_its_snapshot_while_it_waits(make_set):
+    cold = ColdSet(make_set)
+    with cold.cold.database.client.start_session() as session, session.start_transaction():
+        assert cold.cold.find_one({"_id": -1}, session=session) is None
+        cold.cold.insert_many({"customer": customer} for customer in range(20))
+        before = cold.metric("direct_reads_total")
+        for customer in range(20):
+            assert len(list(cold.cold.find({"customer": customer}, session=session))) == 10
+        assert cold.metric("direct_reads_total") > before
+
+
+def test_a_leader_whose_direct_reads_hang_hands_over(make_set):
+    cold = ColdSet(make_set, size=3)
+    cold.disk.fail("late", "store")
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(cold.read, 100)
+        try:
+            await_log(cold.member, "disk hangs")
+            wait_until(lambda: cold.set.leader() != cold.member, "another leader")
+        finally:
+            cold.disk.heal()
+    cold.set.wait_until_healthy()
+
+
+def test_an_outage_is_not_damage(make_set):
+    cold = ColdSet(make_set)
+    cold.disk.fail("read", "store")
+    for document in cold.stored[-20:]:
+        with pytest.raises(OperationFailure) as failure:
+            cold.cold.find_one({"_id": document["_id"]})
+        assert failure.value.details["codeName"] == "FileStreamFailed"
+    cold.disk.heal()
+    cold.read(20)
+    assert "damaged" not in cold.member.log()
+
+
+def test_damage_is_noticed(make_set):
+    cold = ColdSet(make_set)
+    victim = cold.stored[COUNT // 2]
+    for table in cold.tables():
+        if (offset := table.read_bytes().find(victim["pad"][1000:1100])) >= 0:
+            overwrite(table, offset)
+    cold.evict()
+    with pytest.raises(OperationFailure) as failure:
+        cold.cold.find_one({"_id": victim["_id"]})
+    assert failure.value.details["codeName"] == "DataCorruptionDetected"
+    await_log(cold.member, "damaged")
