@@ -18,6 +18,7 @@ The lists below say what each design note decided.
 - [Handing over without an error](design/handover.md): A leader tells drivers first, and goes on taking writes until they stop.
 - [Who leads](design/who-leads.md): One ranking moves the lead, and a bridge masks a partial partition.
 - [Quick failover](design/quick-failover.md): Followers stand at once, in a line that the leader has named.
+- [Asking for the time](design/clock-rounds.md): A date or an expiry uses only the clock readings of a round that began after it was asked for.
 - [Restoring to a time after the clocks went back](design/clock-setbacks.md): Entries record the true time while stamps stand still, and a restore refuses a time that came twice.
 - [One judge for every change of members](design/judging-changes-of-members.md): One function refuses a change that would leave no working, connected majority with a member that can lead.
 

@@ -22,14 +22,9 @@ to have fallen by the whole pause. `test_messages_that_waited_out_a_pause_of_all
 
 The first fix made writes wait while such a fall was unconfirmed. Another model-run tester broke it twice. A write that was admitted just before the fall still got an early date (KB1850). And under a fast leader,
 one follower's bad link stopped all writes for a second at a time (KB1851). That wait is gone: dates now go by the readings from before a fall, until a later message confirms it.
-`MessagesThatWaitedInAQueueMakeNoDateEarlyAndHoldNoWrite` shows both.
+Only the stamps of the log still need that.
 
-**KB1844 is open.** If the leader's own wall clock is put right only after it wakes, neither of its clocks shows the freeze. Until the others' next message, its state is the same as if there had been none.
-Only a round trip before each date could tell, which would slow every such write. That was not tried. `tests/known/test_unseen_freeze.py` shows it.
-
-**KB1845 is open.** Reads do not wait, so a transaction can read an early `$$NOW` in that moment and store it. It was found after the last change of the source, and no fix was tried. The same file shows it.
-
-**KB1852 is open.** A leader whose own clock is slow takes its dates from the others' readings, and carries those on for only a second. After a pause of all members its first dates are therefore early.
-Writes could wait while that holds them back. It was found too late for a fix to be tested, so none was tried. The same file shows it.
+**KB1844, KB1845 and KB1852** were the gaps that remained. [Rounds of the clocks](../design/clock-rounds.md) closed them, and replaced the wait above.
+[Another note](kb1900-remembered-clock-readings.md) has them.
 
 **KB1853** was the early `$$NOW` of a read after a plain pause, with right clocks. KB1850's fix mends it.

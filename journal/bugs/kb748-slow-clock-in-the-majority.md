@@ -12,11 +12,10 @@ clock could put them years ahead. Moving at the normal pace lost too, since it n
 
 **Tests.** `MajorityClock.StampsPassOverAClockThatIsFarBehindThemAtABoundedPace` and `test_cluster_times_move_on_beside_a_slow_clock_and_a_dead_member`.
 
-**Expiry** cannot be undone, so at first it still waited for a majority's clocks. But a clock that is behind still measures durations. Expiry now goes on from a time that a majority had reached, by the least that
-the leader's steady clock and enough other members' clocks have each moved since. It never passes the leader's wall clock or the median. The first draft lacked the median: a fast leader would have carried on a time that the
-third member had taken back. The tests are `test_documents_expire_beside_a_slow_clock_and_a_dead_member` and three in `majority_clock_test.cc`.
+**Expiry** cannot be undone, so it waits for a majority's clocks. Release 0.6.1 went on from a time that a majority had once reached, by as much as the slow clock had moved since.
+That needed the readings of dead members, which let one wrong clock delete every document ([KB1901](kb1900-remembered-clock-readings.md)), so it was taken out again.
 
-**Not covered.** A leader that has heard only the slow clock since it started has no such time, and so has one whose only peer's clock has just stepped back. It hears the same as a leader whose own clock is fast beside a right one,
-so going on would let one wrong clock delete fresh documents. The last stamp can show that the other clock is wrong, but not that its own is right. In a set of two, one clock is no minority.
+**Not covered.** A leader beside one slow clock hears the same as a leader whose own clock is fast beside a right one. The last stamp can show that the other clock is wrong, but not that its own is right.
+`underway_expiry_delay_seconds` shows the case.
 
 **Expected failure.** `tests/known/test_wrong_clocks.py` shows what is left.

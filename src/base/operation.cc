@@ -2,6 +2,8 @@
 
 #include <sched.h>
 
+#include <future>
+
 #include "base/error.h"
 #include "base/memory_account.h"
 
@@ -11,6 +13,7 @@ namespace {
 constexpr int64_t kRefillsBeforeYielding = 16;
 constexpr int64_t kTicksPerYield = 64;
 constexpr std::chrono::microseconds kLeastSlice{100};
+constexpr std::chrono::milliseconds kTimePoll{10};
 
 // A woken thread may wait out the running one's time slice, which is milliseconds. On cores that
 // others keep full, a long request keeps a sixth of the time.
@@ -35,6 +38,20 @@ void Operation::Check() const {
 const std::shared_ptr<MemoryAccount>& Operation::memory() {
   if (!memory_) memory_ = std::make_shared<MemoryAccount>(refusable_);
   return memory_;
+}
+
+const SetTime& Operation::Time() {
+  if (time_) return *time_;
+  const SetClock* const clock = CurrentSetClock();
+  if (clock == nullptr) return time_.emplace(SetTime::Own(LocalTime::Now()));
+  if (is_inline()) throw NeedsTime{};
+  const auto promise = std::make_shared<std::promise<std::optional<SetTime>>>();
+  std::future<std::optional<SetTime>> answer = promise->get_future();
+  clock->ask([promise](std::optional<SetTime> time) { promise->set_value(time); });
+  while (answer.wait_for(kTimePoll) != std::future_status::ready) Check();
+  time_ = answer.get();
+  if (!time_) throw NoTimeError();
+  return *time_;
 }
 
 void Operation::Refill() {

@@ -4,8 +4,10 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <utility>
 
+#include "base/set_time.h"
 #include "base/types.h"
 
 namespace underway {
@@ -15,6 +17,8 @@ namespace underway {
 struct TooLongForInline {};
 // The same for a request that may yet be short, but needs bytes that are not in memory.
 struct NeedsDisk : TooLongForInline {};
+// The same for one that needs a date. It may stay on its thread once it is given the time.
+struct NeedsTime : TooLongForInline {};
 
 // What one sort, group or lookup may hold in memory.
 inline constexpr size_t kQueryMemoryBytes = 100 << 20;
@@ -92,6 +96,13 @@ class Operation {
   bool refusable() const { return refusable_; }
   const std::shared_ptr<MemoryAccount>& memory();
 
+  // The time for its dates, which is asked for at first need. That throws NeedsTime on a network
+  // thread. Elsewhere it waits, and throws NoTimeError, or as Check does.
+  const SetTime& Time();
+  const std::optional<SetTime>& known_time() const { return time_; }
+  // `time` must have been asked for since the work that uses it began.
+  void set_time(const std::optional<SetTime>& time) { time_ = time; }
+
   Deadline deadline() const { return deadline_; }
   void set_deadline(Deadline deadline) { deadline_ = deadline; }
   void Kill() { killed_.store(true, std::memory_order_relaxed); }
@@ -115,6 +126,7 @@ class Operation {
   std::atomic<bool> killed_ = false;
   bool refusable_ = false;
   std::shared_ptr<MemoryAccount> memory_;  // Made at first use. A cursor's outlives the request.
+  std::optional<SetTime> time_;
 };
 
 }  // namespace underway

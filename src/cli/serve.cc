@@ -118,10 +118,11 @@ void Serve(ServeOptions options) try {
     const auto [host, port] = tls::SplitAddress(options.member.self);
     shared.tls = tls::Config::ForServer(options.member.tls, host);
   }
-  std::function<int64_t()> set_clock;
+  SetClock set_clock;
   const absl::Cleanup own_clock = [] { UseSetClock(nullptr); };
   member::Member member(options.member);
-  set_clock = [&clock = member.replica().clock()] { return clock.NowMillis(); };
+  set_clock = {[&clock = member.replica().clock()] { return clock.NowMillis(); },
+               std::bind_front(&replica::Replica::AskTime, &member.replica())};
   UseSetClock(&set_clock);
   // Near a tight budget, jobs would give back the pages that it takes.
   const bool roomy = options.member.job_memory_bytes >= 2 * job::MemoryPool::kTightBytes;

@@ -24,7 +24,7 @@ namespace {
 constexpr auto kFollowerWait = std::chrono::seconds(1);
 constexpr std::chrono::seconds kElectionWait{10};
 constexpr std::chrono::milliseconds kElectionPoll{5};
-constexpr std::chrono::seconds kClockWait{5};  // A leader that hears nobody has resigned by then.
+constexpr size_t kMostScannedBytes = 64 << 10;
 // A driver closes a connection before it retries what that carried, but the news may come later.
 constexpr std::chrono::seconds kCloseWait{1};
 constexpr std::chrono::milliseconds kClosePoll{10};
@@ -193,25 +193,41 @@ bool HoldsOffHandover(Call& call) {
   return true;
 }
 
+// Whether it seems to need a date. Asking first only spares it a move to a pool: a write that is
+// missed here, as for its validator, asks when it meets the need.
+bool MentionsTime(const Request& request) {
+  if (request.command->kind != Kind::kWrite || request.command->name == "insert") return false;
+  size_t left = kMostScannedBytes;
+  const auto mentions = [&left](bson::View document) {
+    const std::string_view bytes = document.bytes().substr(0, left);
+    left -= bytes.size();
+    return bytes.find("$currentDate") != bytes.npos || bytes.find("$$NOW") != bytes.npos;
+  };
+  for (const bson::View statement : request.batch) {
+    if (mentions(statement)) return true;
+    if (left == 0) return false;
+  }
+  return mentions(request.body);
+}
+
+void RequireLead(Call& call) {
+  if (call.member().replica().WritableTerm() != 0) return;
+  AskToResendIfUnnumbered(call);
+  throw NotPrimaryError();
+}
+
 // The leader evaluates a write after all earlier ones, or at its transaction's snapshot, so it need
 // not wait for a cluster time.
 void AdmitWrite(Call& call) {
-  if (call.member().replica().WritableTerm() == 0) {
-    AskToResendIfUnnumbered(call);
-    throw NotPrimaryError();
-  }
+  RequireLead(call);
   // The size of its reply shows only when it is too late to refuse it.
   if (call.service().server().shared().FarOverBudget() && call.acknowledged() &&
       call.request().command->name == "findAndModify") {
     throw wire::NoRoomError();
   }
-  // A date from before a freeze could make the document expire at once.
-  const bool awaits_time =
-      call.member().replica().clock().MayHaveThawed() && Clock::now() < call.started() + kClockWait;
-  if (awaits_time || !HoldsOffHandover(call))
-    return call.WakeAt(Clock::now() + kElectionPoll, AdmitWrite);
+  if (!HoldsOffHandover(call)) return call.WakeAt(Clock::now() + kElectionPoll, AdmitWrite);
   CheckWriteConcern(call);
-  call.Execute();
+  MentionsTime(call.request()) ? AwaitTime(call, &Call::Execute) : call.Execute();
 }
 
 // A change looks names up in this member's snapshot, and may answer from that alone. A deposed
@@ -341,6 +357,16 @@ void Admit(Call& call) {
     return JoinTransaction(call, AdmitAtTurn);
   }
   MayShareNumber(call) ? ClaimNumber(call) : FetchFirst(call, AdmitByKind);
+}
+
+void AwaitTime(Call& call, Call::Step next) {
+  call.member().replica().AskTime(call.Await<std::optional<SetTime>>(
+      [next = std::move(next)](Call& call, const std::optional<SetTime>& time) {
+        if (call.request().command->kind == Kind::kWrite) RequireLead(call);
+        if (!time) throw NoTimeError();
+        call.op().set_time(time);
+        next(call);
+      }));
 }
 
 void ReleaseNumber(const Call& call) {

@@ -12,6 +12,9 @@ namespace underway::command {
 // A call's first step. It throws, or leads to Call::Execute.
 void Admit(Call& call);
 
+// Gives the call the time for its dates, and then runs `next`.
+void AwaitTime(Call& call, Call::Step next);
+
 // For a write whose reply has the driver send it again.
 void ReleaseNumber(const Call& call);
 

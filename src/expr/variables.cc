@@ -4,10 +4,17 @@
 #include <map>
 
 #include "base/error.h"
+#include "base/operation.h"
+#include "base/set_time.h"
 #include "expr/arena.h"
 #include "expr/expression.h"
 
 namespace underway::expr {
+namespace {
+
+constexpr int64_t kNotYet = INT64_MIN;
+
+}  // namespace
 
 struct Variables::Frame {
   std::shared_ptr<const Frame> outer;
@@ -15,9 +22,9 @@ struct Variables::Frame {
   MemoryCharge memory;
 };
 
-Variables Variables::FromLet(bson::View let, int64_t now_millis,
-                             const collation::Collator* collator) {
-  Variables now(now_millis);
+Variables Variables::FromLet(bson::View let, const collation::Collator* collator,
+                             std::optional<int64_t> now_millis) {
+  Variables now = now_millis ? Variables().At(*now_millis) : Variables();
   now.collator_ = collator;
   if (let.empty()) return now;
   Arena arena;
@@ -33,6 +40,24 @@ Variables Variables::FromLet(bson::View let, int64_t now_millis,
     values.push_back({name, arena.Copy(expression.Evaluate({}, arena))});
   }
   return now.With(values);
+}
+
+Variables Variables::At(int64_t now_millis) const {
+  Variables result = *this;
+  result.now_millis_ = std::make_shared<std::atomic<int64_t>>(now_millis);
+  return result;
+}
+
+Variables Variables::Lasting() const {
+  const Operation* const request = Operation::Current();
+  return At(request != nullptr && request->known_time() ? NowMillis() : kNotYet);
+}
+
+int64_t Variables::NowMillis() const {
+  if (!now_millis_) return RequestMillis();
+  int64_t fixed = *now_millis_;
+  if (fixed == kNotYet) now_millis_->compare_exchange_strong(fixed, RequestMillis());
+  return *now_millis_;
 }
 
 Variables Variables::With(std::span<const bson::Element> values) const {

@@ -4,13 +4,13 @@
 // They are constants, substituted when an expression is parsed. Copies are cheap.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
 
-#include "base/set_time.h"
 #include "base/types.h"
 #include "bson/value.h"
 #include "collation/fwd.h"
@@ -19,12 +19,17 @@ namespace underway::expr {
 
 class Variables {
  public:
-  // Only $$NOW, which is fixed here, so all parts of a command must be parsed with copies of one.
+  // Only $$NOW, which is the date of the Operation that parses it.
   Variables() = default;
 
-  // Evaluates a command's `let`, which may be empty.
-  static Variables FromLet(bson::View let, int64_t now_millis = SetMillis(),
-                           const collation::Collator* collator = nullptr);
+  // Evaluates a command's `let`, which may be empty. `now_millis` fixes $$NOW.
+  static Variables FromLet(bson::View let, const collation::Collator* collator = nullptr,
+                           std::optional<int64_t> now_millis = std::nullopt);
+
+  // The same, with $$NOW fixed.
+  Variables At(int64_t now_millis) const;
+  // The same for a cursor, whose later requests may parse more: the first use fixes $$NOW.
+  Variables Lasting() const;
 
   // These variables, shadowed by `values`. A value may be missing.
   Variables With(std::span<const bson::Element> values) const;
@@ -39,15 +44,14 @@ class Variables {
   // The value lives as long as this object.
   std::optional<bson::Value> Find(std::string_view name) const;
 
-  int64_t NowMillis() const { return now_millis_; }
+  // Throws as Operation::Time does.
+  int64_t NowMillis() const;
 
  private:
   struct Frame;
 
-  explicit Variables(int64_t now_millis) : now_millis_(now_millis) {}
-
   std::shared_ptr<const Frame> frame_;
-  int64_t now_millis_ = SetMillis();
+  std::shared_ptr<std::atomic<int64_t>> now_millis_;  // Null unless it is fixed, or will be.
   const collation::Collator* collator_ = nullptr;
 };
 

@@ -27,6 +27,7 @@
 #include "replica/restored_store.h"
 #include "replica/retention.h"
 #include "replica/status_tracker.h"
+#include "replica/time_requests.h"
 
 namespace underway::replica {
 
@@ -99,6 +100,7 @@ class Driver {
   Goals goals_;
   Goals write_concerns_;  // Pursued in every round.
   StatusTracker tracker_;
+  TimeRequests times_;
   Retention retention_;
   HistoryReader history_reader_{resources_, handshake_, tracker_};
   Questions questions_{handshake_, transport_, tracker_};

@@ -1,4 +1,6 @@
-// The time according to the voters' clocks, so that one wrong clock harms nothing. No I/O.
+// Estimates the set's time from the clocks that members gossip, so that one wrong clock moves no
+// stamp of the log. No I/O. A stamp cannot wait for a round, but it can be marked as late. Dates
+// and expiry cannot be taken back, so they never go by this: see clock_rounds.h.
 //
 // Another member's clock is followed by this member's steady clock from when it was last heard. So
 // a jump of this member's wall clock does not move it. The steady clock can jump too, as when a
@@ -10,23 +12,13 @@
 #include <optional>
 #include <vector>
 
+#include "base/set_time.h"
 #include "base/types.h"
 
 namespace underway::replica {
 
-// This member's two clocks at one moment.
-struct LocalTime {
-  static LocalTime Now();
-
-  int64_t wall_ms = 0;
-  int64_t steady_ms = 0;
-};
-
 class MajorityClock {
  public:
-  // Within this of the others, this member's own clock is used, since it is read without delay.
-  static constexpr int64_t kToleranceMs = 500;
-
   // These two belong to one thread. `others` are the voters besides this member.
   void SetVoters(std::vector<MemberId> others);
   void Hear(const MemberId& member, int64_t wall_ms, LocalTime now = LocalTime::Now(),
@@ -36,14 +28,10 @@ class MajorityClock {
 
   // Whether a majority's clocks have been heard since this member started.
   bool known() const { return known_; }
-  // A time that a majority's clocks have reached, or all that were heard if those are fewer. Use it
-  // for what cannot be undone.
+  // A time that a majority's clocks have reached, or all that were heard if those are fewer.
   int64_t ReachedMillis(LocalTime now = LocalTime::Now()) const;
-  // ReachedMillis, or a time that was reached earlier, plus as much as a majority's clocks have
-  // each gone on since. So a clock that is behind still helps, once another is no longer heard.
-  int64_t PassedMillis(LocalTime now = LocalTime::Now()) const;
   // The best guess: the median of this member's clock and those that it has heard. In a tie it is
-  // the later one, since a document with too early a date would expire too soon.
+  // the later one, so that a stamp which may be too early is marked.
   int64_t NowMillis(LocalTime now = LocalTime::Now()) const;
   // Likewise, but it never stands still while the others are silent, so it may be too late.
   int64_t MedianMillis(LocalTime now = LocalTime::Now()) const;
@@ -54,9 +42,6 @@ class MajorityClock {
   // Whether that stamp may be earlier than the true time, even if all clocks are right,
   // or the time comes from readings that may be out of date.
   bool MayBeLate(int64_t stamp_ms, LocalTime now) const;
-  // Whether this member's clock has just leapt past the others'. All machines may have been frozen,
-  // with their steady clocks, and only later readings tell that from one wrong clock.
-  bool MayHaveThawed(LocalTime now = LocalTime::Now()) const;
 
  private:
   static constexpr int64_t kNoBound = INT64_MAX / 2;
@@ -75,19 +60,14 @@ class MajorityClock {
     int64_t round_trip_ms = 0;
     // If that was far lower, it was delayed or the clock has gone back. This steady time tells.
     int64_t doubted_until_ms = -kNoBound;
-    // A time that was reached, less what this member's steady clock and that member's clock showed.
-    int64_t reached_from_steady_ms = -kNoBound;
-    int64_t reached_from_wall_ms = -kNoBound;
-    int64_t passed_ms = -kNoBound;  // By both clocks, when it was last heard.
-    std::optional<Fall> fall;       // Until a later message confirms it.
+    std::optional<Fall> fall;  // Until a later message confirms it.
   };
 
   void UndoUnconfirmedFalls(LocalTime now);
   void Rank();
-  void RankPassed();
-  // What this member's clock and enough others for a majority show, if each has gone on since it
-  // was last heard.
-  int64_t BackedMillis(LocalTime now) const;
+  // Whether this member's clock has just leapt past the others'. All machines may have been frozen,
+  // with their steady clocks, and only later readings tell that from one wrong clock.
+  bool MayHaveThawed(LocalTime now) const;
   int64_t Carried(LocalTime now, int64_t offset_ms) const;
 
   std::vector<MemberId> others_;
@@ -97,14 +77,13 @@ class MajorityClock {
   std::atomic<bool> has_fall_ = false;
   std::atomic<bool> one_is_minority_ = false;
   std::atomic<int64_t> ceiling_ms_ = kNoBound;  // No later time counts as reached.
-  std::atomic<int64_t> passed_ms_ = -kNoBound;
   std::atomic<int64_t> longest_round_trip_ms_ = 0;
   // Offsets, as in a Reading.
   std::atomic<int64_t> reached_by_others_ = -kNoBound;  // By a majority without this member.
   std::atomic<int64_t> reached_with_own_ = kNoBound;    // By enough to make a majority with it.
   std::atomic<int64_t> earliest_median_ = -kNoBound;    // Between these, its own is the median.
   std::atomic<int64_t> latest_median_ = kNoBound;
-  std::atomic<int64_t> latest_date_ = kNoBound;  // The same, without unconfirmed falls.
+  std::atomic<int64_t> latest_unfallen_ = kNoBound;  // The same, without unconfirmed falls.
   std::atomic<int64_t> slowest_ = kNoBound;
   std::atomic<int64_t> own_ = kNoBound;  // When it last heard a member.
   // Steady times.

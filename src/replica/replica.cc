@@ -118,6 +118,10 @@ std::vector<raft::Entry> Replica::ReadHistory(Position first, size_t max_bytes) 
   return driver_->history_reader_.Read(first, max_bytes);
 }
 
+void Replica::AskTime(TimeDone done) {
+  if (driver_->times_.Add(std::move(done))) driver_->transport_.Wake();
+}
+
 const MajorityClock& Replica::clock() const { return driver_->tracker_.clock(); }
 
 Stamp Replica::LastStamp() const {

@@ -110,8 +110,12 @@ class Replica {
   // damaged, and a retryable error if a member that may have it cannot say.
   std::vector<raft::Entry> ReadHistory(Position first, size_t max_bytes);
 
-  // --- Time. None of these takes a lock. ---
+  // --- Time ---
 
+  // For a date or an expiry. It asks the voters' clocks, and needs no leader. Without a majority it
+  // gives nothing, within seconds.
+  void AskTime(TimeDone done);
+  // The estimate, for stamps and ages. This and the rest take no lock.
   const MajorityClock& clock() const;
   // Of the last entry applied.
   Stamp LastStamp() const;

@@ -58,6 +58,7 @@ struct MemberStatus {
   uint64_t store_history_id = 0;  // As its store was at start.
   bool learner = false;           // It is meant to have no vote.
   raft::Placement placement;
+  int set_version = 0;       // The newest that its binary reads; 0 if never heard from.
   std::optional<Room> room;  // Empty if never heard from.
 };
 

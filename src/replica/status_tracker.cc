@@ -33,8 +33,9 @@ MemberStatus ReadGossip(Reader& reader, int64_t& wall_ms) {
                       .durable = Position(reader.Varint()),
                       .applied = Position(reader.Varint()),
                       .heard = true,
-                      .newest_format = static_cast<int>(reader.Varint())};
-  if (reader.Varint() < kLeastSetVersion) throw TooOld("it");
+                      .newest_format = static_cast<int>(reader.Varint()),
+                      .set_version = static_cast<int>(reader.Varint())};
+  if (member.set_version < kLeastSetVersion) throw TooOld("it");
   member.spooled = Position(reader.Varint());
   for (uint64_t left = reader.Varint(); left > 0; --left)
     member.unheard.emplace_back(reader.Bytes());
@@ -314,7 +315,8 @@ void StatusTracker::Update(const raft::Status& node, State state, Position spool
                  .data_set_id = node.last.term != 0 ? node.config.set_id : store_history_.set_id,
                  .failed_copies = failed_copies_,
                  .release = UNDERWAY_VERSION,
-                 .store_history_id = store_history_.id},
+                 .store_history_id = store_history_.id,
+                 .set_version = options_.set_version},
       .set_id = node.config.set_id,
       .when = Clock::now()};
   Status next{.set_name = options_.set_name,

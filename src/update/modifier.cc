@@ -60,7 +60,7 @@ Modifier ParseExtreme(const Element& field, const Variables& variables) {
   return {.apply = apply, .operand = field.value};
 }
 
-Value CurrentDate(const Site& site) { return site.arena.Date(SetMillis()); }
+Value CurrentDate(const Site& site) { return site.arena.Date(CurrentMillis()); }
 
 Value CurrentTimestamp(const Site& site) {
   std::string bytes;

@@ -43,7 +43,7 @@ Stream::Stream(member::Member& member, std::shared_ptr<ChunkCache> cache, Spec s
 Stream::~Stream() { cache_->RemoveStream(); }
 
 void Stream::Start() {
-  variables_ = expr::Variables::FromLet(spec_.let, SetMillis(), spec_.collator);
+  variables_ = expr::Variables::FromLet(spec_.let, spec_.collator).Lasting();
   stages_.emplace(spec_.pipeline, variables_,
                   /*names_rest=*/spec_.form.after == event::Image::kLookup);
   interest_ = Interest::Of(spec_.scope, spec_.form, stages_->first_filters());

@@ -100,7 +100,7 @@ void SetVariables(std::optional<expr::Variables>& variables, const Request& requ
                   const Statement& statement, const collation::Collator* inherited) {
   const collation::Collator* const collator = collation::Parse(statement.collation, inherited);
   if (variables && variables->collator() == collator) return;
-  variables = expr::Variables::FromLet(request.let, request.now_millis, collator);
+  variables = expr::Variables::FromLet(request.let, collator);
 }
 
 int64_t TicksToParse(const Statement& statement) {

@@ -58,7 +58,7 @@ Execution::Execution(Services& services, Request request, Operation& operation,
       batch_limit_(kBatchStatements) {
   if (request_.may_run_as_job && std::ranges::any_of(request_.statements, &Statement::multi)) {
     listed_ = services_.statement_turns.List(
-        {request_.ns, request_.verb == Verb::kDelete, request_.now_millis});
+        {request_.ns, request_.verb == Verb::kDelete, request_.started_ms});
   }
 }
 
@@ -179,8 +179,11 @@ void Execution::RunAsJob(catalog::CollectionId collection) {
   if (!TryHold()) return Finish(std::nullopt);
   const uint64_t digest = TurnDigest(request_.statements[outcome_.results.size()]);
   services_.statement_turns.Bind(turn_, digest, collection);
+  // The statement has been parsed, so without a time it does not use $$NOW.
+  const std::optional<SetTime>& time = operation_.known_time();
+  const expr::Variables variables = variables_->At(time ? time->Date() : request_.started_ms);
   services_.statement_jobs.Start(
-      term_, collection, request_, outcome_.results.size(), *variables_, operation_,
+      term_, collection, request_, outcome_.results.size(), variables, operation_,
       [self = Share(), digest](Outcome ended) {
         self->services_.statement_turns.Bind(self->turn_, digest, 0);
         self->outcome_.logged |= ended.position != 0;
@@ -314,7 +317,7 @@ bool Execution::List(Draft& draft, const Statement& statement, const StatementRe
                              .visited = result.matched + upserted,
                              .matched = result.matched,
                              .modified = result.modified + upserted,
-                             .started_ms = request_.now_millis};
+                             .started_ms = request_.started_ms};
   if (progress.changed() == 0) return false;
   operation_.RequirePool();  // It may read the whole list.
   StageAtomic(draft, std::move(progress));

@@ -24,6 +24,8 @@ constexpr size_t kBatchBytes = 4 << 20;
 constexpr auto kLongestHold = std::chrono::milliseconds(500);
 
 metrics::Counter expired("underway_expired_documents_total", "Documents that TTL indexes deleted.");
+metrics::Gauge spread("underway_expiry_delay_seconds",
+                      "How late documents expire, because the clocks that answer disagree.");
 
 // The keys of the dates before `cutoff_ms`.
 store::KeyRange DatesBefore(int64_t cutoff_ms, bool descending) {
@@ -66,7 +68,9 @@ class Expiry {
     const std::map<catalog::IndexId, std::string> backlog = std::exchange(resume_at_, {});
     const bool all = backlog.empty() || Clock::now() >= next_pass_;
     if (all) next_pass_ = Clock::now() + kPassInterval;
-    if (expiring.empty() || replica_.WritableTerm() == 0) return;
+    if (expiring.empty() || replica_.WritableTerm() == 0) return spread.Set(0);
+    const std::optional<int64_t> reached_ms = AskReached();
+    if (!reached_ms) return;
     const runtime::Task task(store_.scheduler(), runtime::Priority::kUpkeep,
                              {.cancelled = [&stop] { return stop.stop_requested(); }});
     std::optional<std::vector<catalog::CollectionId>> held;
@@ -82,7 +86,8 @@ class Expiry {
           if (!held) held = HeldCollectionIds(*store_.Current());
           if (std::ranges::binary_search(*held, definition->id)) continue;
           Delete(definition, index.spec,
-                 Choose(*definition, index, behind == backlog.end() ? "" : behind->second));
+                 Choose(*definition, index, *reached_ms,
+                        behind == backlog.end() ? "" : behind->second));
         } catch (const Error& error) {
           resume_at_.erase(index.id);
           LogInfo("documents of {} expire later: {}", ns, error.what());
@@ -91,18 +96,28 @@ class Expiry {
     }
   }
 
+  // The time that a majority's clocks have reached, if they say.
+  std::optional<int64_t> AskReached() {
+    const auto answer = std::make_shared<std::promise<std::optional<SetTime>>>();
+    replica_.AskTime([answer](std::optional<SetTime> time) { answer->set_value(time); });
+    const std::optional<SetTime> time = answer->get_future().get();
+    if (!time || !time->reached_ms) return std::nullopt;
+    spread.Set((time->latest_ms - *time->reached_ms) / 1000);
+    return time->reached_ms;
+  }
+
   // The filters of the next batch, which begins no earlier than the entry `from`.
   std::vector<bson::Document> Choose(const catalog::Collection& definition,
-                                     const catalog::Index& index, const std::string& from) {
+                                     const catalog::Index& index, int64_t reached_ms,
+                                     const std::string& from) {
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     const store::CollectionView* collection = snapshot->FindCollection(definition.id);
     const store::IndexView* view = collection != nullptr && !collection->layout().deferral
                                        ? collection->CompleteIndex(index.id)
                                        : nullptr;
-    const replica::MajorityClock& clock = replica_.clock();
     const Blocks blocks(snapshot->catalog(), definition.ns);
-    if (view == nullptr || !clock.known() || blocks.CoverAll()) return {};
-    const int64_t cutoff_ms = clock.PassedMillis() - *index.spec.expire_after_seconds * 1000;
+    if (view == nullptr || blocks.CoverAll()) return {};
+    const int64_t cutoff_ms = reached_ms - *index.spec.expire_after_seconds * 1000;
     store::KeyRange range =
         DatesBefore(cutoff_ms, index::IsDescending(index.spec.key.view().front().value));
     range.begin = std::max(range.begin, from);

@@ -85,7 +85,7 @@ struct Request {
   std::vector<Statement> statements;
   bool ordered = true;
   bson::View let;
-  int64_t now_millis = SetMillis();  // $$NOW.
+  int64_t started_ms = SetMillis();  // For lists of statements.
   std::optional<Retry> retry;
   Sharing sharing = Sharing::kImpossible;
   ClientId client = 0;

@@ -62,6 +62,7 @@ Selection::Selection(const Action& action, const Basis& basis, Services& service
       checked_at_(basis.snapshot),
       feed_(services.sequencer, basis, [this](const Batch& batch) { return Disturbs(batch); }),
       following_(operation.deadline()) {
+  following_.set_time(operation.known_time());
   if (sorted_) {
     const bson::Document order = expr::ResolveScoreOrder(action.statement().sort, text_ != nullptr);
     const bson::View sort = order;

@@ -12,7 +12,7 @@ constexpr int64_t kPauseMs = 4000;  // Less than archive::kLongestStepMs, by the
 
 // The set's time, if that has gone back behind `stamp`.
 std::optional<int64_t> Setback(const replica::MajorityClock& clock, Stamp stamp,
-                               replica::LocalTime now = replica::LocalTime::Now()) {
+                               LocalTime now = LocalTime::Now()) {
   const int64_t now_ms = clock.NowMillis(now);
   return clock.known() && now_ms < stamp.wall_ms ? std::optional(now_ms) : std::nullopt;
 }
@@ -161,7 +161,7 @@ void Sequencer::Tick(Term term) {
   Enter(term);
   const std::optional<int64_t> setback = Setback(replica_.clock(), stamp_);
   const int64_t idle_ms = setback ? std::abs(*setback - setback_ms_.value_or(stamp_.wall_ms))
-                                  : StampMillis(replica::LocalTime::Now()) - stamp_.wall_ms;
+                                  : StampMillis(LocalTime::Now()) - stamp_.wall_ms;
   if (last_ <= replica_.applied() && idle_ms >= kIdleMs) {
     Propose(effect::Encode({.body = effect::Tick{}}));
   }
@@ -181,7 +181,7 @@ void Sequencer::Enter(Term term) {
   last_ = 0;
   stamp_ = replica_.LastStamp();
   setback_ms_.reset();
-  stamped_at_ms_ = replica::LocalTime::Now().steady_ms;
+  stamped_at_ms_ = LocalTime::Now().steady_ms;
   redefined_through_ = store_.Current()->position();
   // After a forced change, the store may be at an earlier position than it was.
   floor_ = crowded_at_ = oldest_open_ = newest_open_ = 0;
@@ -206,7 +206,7 @@ void Sequencer::Trim(Batches& forgotten, size_t added) {
   absl::erase_if(redefined_, [&](auto& r) { return r.second <= floor_; });
 }
 
-int64_t Sequencer::StampMillis(replica::LocalTime now) const {
+int64_t Sequencer::StampMillis(LocalTime now) const {
   return replica_.clock().StampMillis(stamp_.wall_ms, now.steady_ms - stamped_at_ms_, now);
 }
 
@@ -217,7 +217,7 @@ Position Sequencer::Propose(std::string payload) {
          replica::kMaxPayloadBytes >> 20);
   }
   const replica::MajorityClock& clock = replica_.clock();
-  const auto now = replica::LocalTime::Now();
+  const auto now = LocalTime::Now();
   if (clock.known()) {
     stamp_ = stamp_.Next(last_ != 0 ? last_ : replica_.applied(), StampMillis(now));
   }

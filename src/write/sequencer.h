@@ -137,7 +137,7 @@ class Sequencer {
   void Trim(Batches& forgotten, size_t added);
   Position Propose(std::string payload);
   Position Append(std::string payload);
-  int64_t StampMillis(replica::LocalTime now) const;
+  int64_t StampMillis(LocalTime now) const;
   Position Redefine(Position position, std::span<const std::string> redefined);
   void Authorize(const Caller& caller) const;
   Verdict Judge(const Basis& basis, const Submission& submission) const;

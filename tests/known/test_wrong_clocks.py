@@ -12,8 +12,8 @@ from replica_tools import shift_clock
 from replication.test_clocks import DAY, write
 
 
-@known_bug("KB748", "a leader that has heard only a slow clock since its start lets nothing expire")
-def test_documents_expire_after_a_restart_beside_a_slow_clock_and_a_dead_member(make_set):
+@known_bug("KB748", "expiry waits while the majority needs a slow clock")
+def test_documents_expire_beside_a_slow_clock_and_a_dead_member(make_set):
     members = make_set(3, start=False)
     right, slow, dead = members.members
     shift_clock(slow, -DAY)
@@ -21,8 +21,6 @@ def test_documents_expire_after_a_restart_beside_a_slow_clock_and_a_dead_member(
     drafts = right.client.shop.drafts
     drafts.create_index("saved", expireAfterSeconds=0)
     dead.kill()
-    right.restart()
-    make_leader(members, right)
     drafts = members.client.shop.drafts
     wait_until(lambda: [write(members.client)], "a write")
     soon = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=3)

@@ -1,5 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-set(rules lossy_force.cc recovery_plan.cc)
+set(rules clock_rounds.cc lossy_force.cc recovery_plan.cc)
 list(TRANSFORM rules PREPEND ${PROJECT_SOURCE_DIR}/src/replica/)
 add_executable(simulate ${sources} ${rules})
 target_include_directories(simulate PRIVATE ..)

@@ -55,7 +55,10 @@ constexpr std::array kOutcomeNames{"writes acknowledged",
                                    "forces refused",
                                    "stores attached from a history that was undone",
                                    "logs that did not fit their store",
-                                   "kept logs put back"};
+                                   "kept logs put back",
+                                   "times told by right clocks",
+                                   "times told beside a wrong clock",
+                                   "times refused for want of a majority"};
 static_assert(kFaultNames.size() == static_cast<size_t>(Fault::kCount));
 static_assert(kPhaseNames.size() == static_cast<size_t>(Phase::kCount));
 static_assert(kOutcomeNames.size() == static_cast<size_t>(Outcome::kCount));

@@ -74,6 +74,9 @@ enum class Outcome {
   kUndoneStoreAttached,
   kMisfitFound,
   kKeptLogPutBack,
+  kTimeByRightClocks,
+  kTimeBesideWrongClock,
+  kTimeRefused,
   kCount
 };
 

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "sim/clients.h"
+#include "sim/clocks.h"
 #include "sim/leadership.h"
 #include "sim/liveness.h"
 #include "sim/membership.h"
@@ -97,6 +98,7 @@ Result Simulate(uint64_t seed, size_t voters, bool trace) {
   World world(seed, voters != 0 ? voters : kSetSizes[seed % kSetSizes.size()], trace);
   Result result;
   try {
+    result.digest = CheckClocks(seed, world.coverage, trace);
     for (const auto& member : world.members) member->Start();
     Clients clients(world);
     Nemesis nemesis(world);
@@ -122,7 +124,7 @@ Result Simulate(uint64_t seed, size_t voters, bool trace) {
   } catch (const std::exception& failure) {
     result.violation = failure.what();
   }
-  result.digest = world.scheduler.digest();
+  result.digest ^= world.scheduler.digest();
   result.coverage = world.coverage;
   return result;
 }

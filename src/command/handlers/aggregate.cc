@@ -92,7 +92,7 @@ aggregate::Options PipelineOptions(Call& call, const Request& request) {
       OverCollection(request)
           ? aggregate::DefaultCollator(call.snapshot()->catalog(), request.Namespace())
           : nullptr;
-  return {.variables = VariablesOf(arguments, inherited),
+  return {.variables = VariablesOf(arguments, inherited).Lasting(),
           .hint = arguments.Hint(),
           .sort_options = call.service().SortOptions(arguments.Flag("allowDiskUse", true))};
 }

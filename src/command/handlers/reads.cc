@@ -111,8 +111,8 @@ OpenQuery::OpenQuery(Call& call, const Request& request, const Arguments& argume
   bson::View projection = arguments.Document("projection");
   call.op().Tick(request.body.bytes().size() / kQueryBytesPerTick);
   Keep({&filter, &sort, &projection});
-  const auto variables = expr::Variables::FromLet(request.arguments.Document("let"), SetMillis(),
-                                                  CollatorOf(call, arguments, ns));
+  const auto variables =
+      expr::Variables::FromLet(request.arguments.Document("let"), CollatorOf(call, arguments, ns));
   filter_ = filter::Filter::ParseQuery(filter, variables);
   query::Query query{
       .filter = &filter_,
@@ -162,7 +162,7 @@ int64_t LimitOf(const Request& request, const Arguments& arguments) {
 }
 
 expr::Variables VariablesOf(const Arguments& arguments, const collation::Collator* inherited) {
-  return expr::Variables::FromLet(arguments.Document("let"), SetMillis(),
+  return expr::Variables::FromLet(arguments.Document("let"),
                                   collation::Parse(arguments.Document("collation"), inherited));
 }
 

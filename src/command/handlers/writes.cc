@@ -129,11 +129,9 @@ void AnswerUnconfirmed(Call& call, write::Outcome&& outcome, const auto& describ
       {reason.code(), fmt::format("{}: the write may or may not take effect", reason.what())});
 }
 
-// A date from a slow clock would make a TTL index delete a new document.
 // Runs `describe(call, results, committed)`, which may wait only if they have committed.
 template <class Describe>
-void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Describe describe,
-            std::optional<int64_t> now_millis = std::nullopt) {
+void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Describe describe) {
   const Request& request = call.request();
   if (call.arguments().Flag("bypassEmptyTsReplacement")) {
     for (write::Statement& statement : statements) statement.keeps_empty_timestamps = true;
@@ -150,7 +148,6 @@ void Submit(Call& call, Verb verb, std::vector<write::Statement> statements, Des
                        .statements = std::move(statements),
                        .ordered = call.arguments().Flag("ordered", true),
                        .let = call.arguments().Document("let"),
-                       .now_millis = now_millis ? *now_millis : SetMillis(),
                        .sharing = call.sharing(),
                        .client = call.client_id(),
                        .client_left = &call.unattended(),
@@ -308,8 +305,8 @@ double ScoreOf(const Call& call, const filter::Filter& filter, bson::View image)
 }
 
 // Without an image it only checks the projection.
-Projected TryProjection(const Call& call, int64_t now_millis,
-                        const std::optional<bson::Document>& image, Operation& op) {
+Projected TryProjection(const Call& call, const std::optional<bson::Document>& image,
+                        Operation& op) {
   const Arguments& arguments = call.arguments();
   const Operation::Scope scope(op);
   try {
@@ -318,8 +315,7 @@ Projected TryProjection(const Call& call, int64_t now_millis,
         collation::Parse(arguments.Document("collation"),
                          aggregate::DefaultCollator(call.member().store().Current()->catalog(),
                                                     call.request().Namespace()));
-    const auto variables =
-        expr::Variables::FromLet(arguments.Document("let"), now_millis, collator);
+    const auto variables = expr::Variables::FromLet(arguments.Document("let"), collator);
     const auto filter = filter::Filter::ParseQuery(arguments.Document("query"), variables);
     const bson::View fields = arguments.Document("fields");
     const bool scored = filter.has_text() && expr::MayReadScore(fields);
@@ -342,7 +338,7 @@ Projected TryProjection(const Call& call, int64_t now_millis,
 // Runs `next(call, projected)`. A long projection moves to a pool, even an overloaded one, since
 // the write may have been made.
 template <class Next>
-void ProjectImage(Call& call, int64_t now_millis, std::optional<bson::Document> image, Next next) {
+void ProjectImage(Call& call, std::optional<bson::Document> image, Next next) {
   if (call.arguments().Document("fields").empty()) {
     return next(call, Projected{std::move(image).value_or(bson::Document())});
   }
@@ -350,7 +346,8 @@ void ProjectImage(Call& call, int64_t now_millis, std::optional<bson::Document> 
   try {
     Operation brief;
     brief.SetInline(true);
-    projected = TryProjection(call, now_millis, image, brief);
+    brief.set_time(call.op().known_time());
+    projected = TryProjection(call, image, brief);
   } catch (const TooLongForInline&) {
     call.op().SetInline(false);
     // `next` is back on the network thread, where a long write must not stay.
@@ -359,8 +356,8 @@ void ProjectImage(Call& call, int64_t now_millis, std::optional<bson::Document> 
       next(call, projected);
     };
     return call.service().query_pool().Post(
-        [&call, now_millis, image = std::move(image), resume = call.Await<Projected>(back)] {
-          resume(TryProjection(call, now_millis, image, call.op()));
+        [&call, image = std::move(image), resume = call.Await<Projected>(back)] {
+          resume(TryProjection(call, image, call.op()));
         });
   }
   next(call, std::move(projected));
@@ -377,7 +374,7 @@ bool ReportLostImage(Call& call, const Error& error) {
   return true;
 }
 
-void DescribeModification(int64_t now_millis, Call& call, const Results& results, bool committed) {
+void DescribeModification(Call& call, const Results& results, bool committed) {
   const write::StatementResult& result = results.at(0);
   if (result.error) {
     call.set_may_have_effect(!committed);  // Until its error is stored, a retry may run it.
@@ -394,7 +391,7 @@ void DescribeModification(int64_t now_millis, Call& call, const Results& results
     return;
   }
   call.IfAbandoned(ReportLostImage);
-  ProjectImage(call, now_millis, result.image, [](Call& call, const Projected& projected) {
+  ProjectImage(call, result.image, [](Call& call, const Projected& projected) {
     call.IfAbandoned(nullptr);
     if (projected.error) {
       ReportLostImage(call, *projected.error);
@@ -415,7 +412,6 @@ void FindAndModify(Call& call) {
       (arguments.Flag("new") || arguments.Flag("upsert") || arguments.Has("arrayFilters"))) {
     Fail(Code::kFailedToParse, "remove: true cannot go with new, upsert or arrayFilters");
   }
-  const int64_t now_millis = SetMillis();
   const write::Statement statement{
       .filter = arguments.Document("query"),
       .update = remove ? bson::Value() : ToUpdate(arguments["update"]),
@@ -426,10 +422,9 @@ void FindAndModify(Call& call) {
       .image = arguments.Flag("new") ? write::Image::kAfter : write::Image::kBefore,
       .projection = arguments.Document("fields"),
       .collation = arguments.Document("collation")};
-  ProjectImage(call, now_millis, std::nullopt, [=](Call& call, const Projected& checked) {
+  ProjectImage(call, std::nullopt, [=](Call& call, const Projected& checked) {
     if (checked.error) throw Error(*checked.error);
-    Submit(call, remove ? Verb::kDelete : Verb::kUpdate, {statement},
-           std::bind_front(DescribeModification, now_millis), now_millis);
+    Submit(call, remove ? Verb::kDelete : Verb::kUpdate, {statement}, DescribeModification);
   });
 }
 

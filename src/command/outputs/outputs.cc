@@ -32,7 +32,7 @@ constexpr size_t kBatchBytes = 2 << 20;
 // The request's own bytes go with its reply, which may come first.
 struct Task {
   aggregate::Options Options() const {
-    return {expr::Variables::FromLet(let, SetMillis(), collator), hint, sort_options};
+    return {expr::Variables::FromLet(let, collator), hint, sort_options};
   }
 
   bool merges = false;

@@ -19,8 +19,10 @@ enum class Topic : uint8_t {
   kGossip = 1,
   kRoster = 2,
   kLinks = 4,
-  kForward = 5,    // To a bridge: the receiver, the lane, and a message.
-  kForwarded = 6,  // From a bridge: the sender, and a message.
+  kForward = 5,        // To a bridge: the receiver, the lane, and a message.
+  kForwarded = 6,      // From a bridge: the sender, and a message.
+  kClockQuestion = 7,  // An id. See replica/clock_rounds.h.
+  kClockAnswer = 8,    // That id, and the wall clock.
 };
 
 class Relay {

@@ -51,6 +51,12 @@ Validator::~Validator() {
   freed_last = Evict();
 }
 
+// Its $$NOW is no earlier than a date that $currentDate has just given the document.
+expr::Variables Validator::Now() const {
+  const expr::Variables variables = expr::Variables().Collated(collator_);
+  return reads_clock_ ? variables.At(CurrentMillis()) : variables;
+}
+
 // Under the lock of AllHolders.
 std::shared_ptr<const filter::Filter> Validator::Evict() const {
   if (pattern_bytes_ != 0) AllHolders().list.erase(listed_);

@@ -32,7 +32,7 @@ class Validator {
   void Check(std::optional<bson::View> old, bson::View document) const;
 
  private:
-  expr::Variables Now() const { return expr::Variables().Collated(collator_); }
+  expr::Variables Now() const;
   std::shared_ptr<const filter::Filter> Parsed() const;
   std::shared_ptr<const filter::Filter> Parse(bool briefly) const;
   std::shared_ptr<const filter::Filter> Evict() const;

@@ -232,6 +232,7 @@ void StatementJob::Step() {
       throw Wait{*position, "the set is overloaded"};
     }
   }
+  operation_.set_time(std::nullopt);  // Each batch asks anew, if it needs a date.
   if (LogControl()) return;
   if (resuming_) return LogResume();
   // Before the draft is opened, since the tail keeps all that is logged while one is. Its waits

@@ -29,7 +29,7 @@ struct StatementDefinition {
                       const expr::Variables& variables);
   // Borrows the definition.
   Statement ToStatement() const;
-  expr::Variables Variables() const { return expr::Variables::FromLet(let, now_millis, collator); }
+  expr::Variables Variables() const { return expr::Variables::FromLet(let, collator, now_millis); }
   // About the size of its record.
   size_t bytes() const;
 

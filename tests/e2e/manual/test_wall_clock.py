@@ -11,7 +11,6 @@ MAY_READ = {
     "defines it, or makes the set's clock from it": {
         "base/types.h",
         "base/set_time.cc",
-        "replica/majority_clock.cc",
         "replica/status_tracker.cc",
         "replica/restored_store.cc",
     },

@@ -219,22 +219,21 @@ def test_cluster_times_move_on_beside_a_slow_clock_and_a_dead_member(make_set, r
     assert write(members.client).time <= time.time()
 
 
-def test_documents_expire_beside_a_slow_clock_and_a_dead_member(make_set):
+def test_expiry_waits_beside_a_slow_clock_and_a_dead_member_until_the_clock_is_right(make_set):
     """KB748"""
     members = make_set(3, start=False)
     right, slow, dead = members.members
     shift_clock(slow, -DAY)
     make_leader(members.start(), right)
-    drafts = right.client.shop.drafts
+    drafts = members.client.shop.drafts
     drafts.create_index("saved", expireAfterSeconds=0)
-    wait_until(lambda: write(right.client).time > time.time() - DAY / 2, "the two right clocks")
     dead.kill()
     write(members.client)
-    soon = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=3)
-    drafts = members.client.shop.drafts
-    drafts.insert_one({"saved": soon})
-    wait_until(lambda: drafts.find_one() is None, "the draft to expire")
-    assert datetime.datetime.now(datetime.UTC) > soon
+    now = datetime.datetime.now(datetime.UTC)
+    drafts.insert_many({"_id": days, "saved": now - datetime.timedelta(days)} for days in (0, 2))
+    wait_until(lambda: drafts.distinct("_id") == [0], "what is old by both clocks to expire")
+    shift_clock(slow, 0)
+    wait_until(lambda: drafts.find_one() is None, "the other draft to expire")
 
 
 def force_a_remote_site_with_one_fast_clock(members):

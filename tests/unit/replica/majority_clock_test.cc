@@ -44,65 +44,13 @@ TEST(MajorityClock, StampsPassOverAClockThatIsFarBehindThemAtABoundedPace) {
   EXPECT_EQ(clock.StampMillis(kTrue - kDay - 100, 100, {kTrue, 0}), kTrue - kDay);
 }
 
-// Member b is a day behind. Member c was last heard at the start, and b 9 s later.
-void HearSlowClockAlone(MajorityClock& clock, int64_t error_ms = 0) {
+TEST(MajorityClock, ADeadMembersFastClockBacksNoStamp) {
+  MajorityClock clock;
   clock.SetVoters({"b", "c"});
-  clock.Hear("c", kTrue + error_ms, {kTrue + error_ms, 0});
-  for (const int64_t ms : {0, 9000})
-    clock.Hear("b", kTrue - kDay + ms, {kTrue + error_ms + ms, ms});
-}
-
-TEST(MajorityClock, AClockThatIsBehindStillTellsHowMuchTimeHasPassed) {
-  MajorityClock clock;
-  HearSlowClockAlone(clock);
-  EXPECT_EQ(clock.PassedMillis({kTrue + 9000, 9000}), kTrue + 9000);
-  EXPECT_EQ(clock.PassedMillis({kTrue + 99'000, 99'000}), kTrue + 9000);
-}
-
-TEST(MajorityClock, NoJumpOfOneMembersClocksMakesTimePass) {
-  for (int jumps = 1; jumps < 8; ++jumps) {
-    const bool own_wall = (jumps & 1) != 0, steady = (jumps & 2) != 0, other = (jumps & 4) != 0;
-    if (other && (own_wall || steady)) continue;
-    MajorityClock clock;
-    HearSlowClockAlone(clock);
-    for (int64_t ms = 10'000; ms < 20'000; ms += 200) {
-      const LocalTime now{kTrue + ms + (own_wall ? kDay : 0), ms + (steady ? kDay : 0)};
-      clock.Hear("b", kTrue - kDay + ms + (other ? 3 * kDay : 0), now);
-      EXPECT_LE(clock.PassedMillis(now), kTrue + ms) << jumps;
-    }
-  }
-}
-
-TEST(MajorityClock, ATimeThatAMajorityHasTakenBackIsNotCarriedOn) {
-  MajorityClock clock;
-  HearSlowClockAlone(clock, kDay);
-  for (int64_t ms = 10'000; ms < 20'000; ms += 200) {
-    const LocalTime now{kTrue + kDay + ms, ms};
-    clock.Hear("c", kTrue + ms, now);
-    clock.Hear("b", kTrue - kDay + ms, now);
-    EXPECT_LE(clock.PassedMillis(now), kTrue + ms);
-  }
-}
-
-TEST(MajorityClock, HalfOfTheClocksCannotCarryATimeOn) {
-  MajorityClock clock;
-  clock.SetVoters({"b", "c", "d"});
-  for (int64_t ms = 0; ms < 10'000; ms += 200) {
-    const LocalTime now{kTrue + kDay + ms, ms};
-    clock.Hear("b", now.wall_ms, now);
-    clock.Hear("c", ms < 2000 ? now.wall_ms : kTrue + ms, now);
-    clock.Hear("d", kTrue + ms, now);
-  }
-  EXPECT_LE(clock.PassedMillis({kTrue + kDay + 10'000, 10'000}), kTrue + 10'000);
-}
-
-TEST(MajorityClock, ANewVoterDoesNotCarryOnTheTimeOfASetOfOne) {
-  MajorityClock clock;
-  clock.SetVoters({});
-  clock.Hear("b", kTrue, {kTrue + kDay, 0});
-  clock.SetVoters({"b"});
-  clock.Hear("b", kTrue + 200, {kTrue + kDay + 200, 200});
-  EXPECT_EQ(clock.PassedMillis({kTrue + kDay + 200, 200}), kTrue + 200);
+  clock.Hear("c", kTrue + kDay, {kTrue, 0});
+  const LocalTime jumped{kTrue + kDay + 9000, 9000};
+  clock.Hear("b", kTrue + 9000, jumped);
+  EXPECT_LE(clock.StampMillis(kTrue + 8000, 1000, jumped), kTrue + 10'000);
 }
 
 TEST(MajorityClock, TheMedianGoesOnBesideASlowClockWhileTheOthersAreSilent) {
@@ -189,13 +137,13 @@ TEST(MajorityClock, AMessageFromBeforeAFreezeTellsNothingHoweverLateItComes) {
   const auto at = [](int64_t ms) { return LocalTime{kTrue + kDay + ms, ms}; };
   for (int64_t ms = 1400; ms <= 2000; ms += 200) clock.Hear("b", at(ms).wall_ms, at(ms));
   for (const char* member : {"c", "d", "e"}) clock.Hear(member, kTrue + 1650, at(2050));
-  EXPECT_TRUE(clock.MayHaveThawed(at(2060)));
+  EXPECT_TRUE(clock.MayBeLate(clock.ReachedMillis(at(2060)), at(2060)));
   for (const char* member : {"c", "d"}) clock.Hear(member, at(2200).wall_ms, at(2200));
-  EXPECT_FALSE(clock.MayHaveThawed(at(2210)));
+  EXPECT_EQ(clock.ReachedMillis(at(2210)), at(2210).wall_ms);
   EXPECT_EQ(clock.NowMillis(at(2210)), at(2210).wall_ms);
 }
 
-TEST(MajorityClock, MessagesThatWaitedInAQueueMakeNoDateEarlyAndHoldNoWrite) {
+TEST(MajorityClock, MessagesThatWaitedInAQueueHoldNoEstimateBack) {
   for (const int64_t fast_ms : {int64_t{0}, kDay}) {
     MajorityClock clock;
     clock.SetVoters({"b", "c"});
@@ -204,7 +152,6 @@ TEST(MajorityClock, MessagesThatWaitedInAQueueMakeNoDateEarlyAndHoldNoWrite) {
     for (const char* member : {"b", "c"}) {
       clock.Hear(member, kTrue + 200, at(8000));
       EXPECT_EQ(clock.NowMillis(at(8000)), kTrue + 8000);
-      EXPECT_FALSE(clock.MayHaveThawed(at(8000)));
     }
     EXPECT_TRUE(clock.MayBeLate(clock.ReachedMillis(at(8000)), at(8000)));
   }
@@ -291,7 +238,7 @@ TEST(MajorityClock, ASlowClockIsCorrectedThoughAMemberIsDown) {
   }
 }
 
-TEST(MajorityClock, OneWrongClockOfThreeThatAreUpMovesNoDate) {
+TEST(MajorityClock, OneWrongClockOfThreeThatAreUpMovesNoEstimate) {
   for (const int64_t error : {-kDay, kDay}) {
     for (const bool own : {false, true}) {
       MajorityClock clock;
