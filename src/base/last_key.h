@@ -64,15 +64,27 @@ class LastKey {
 
   std::string_view view() const { return {bytes_.view().data(), size_}; }
 
-  // How many leading bytes `key` shares with it.
-  size_t Shared(std::string_view key) const {
+  // How many leading bytes `key` shares with it. This loads just what Set(PaddedKey) stored, since
+  // a load that spans two recent stores would stall.
+  size_t Shared(PaddedKey key) const {
     const size_t limit = std::min(size_, key.size());
-    if (limit < kPair || limit > 2 * kPair) return SharedPrefix(view(), key);
-    const size_t head = SharedOfPair(key, 0);
-    const size_t tail = Opaque(limit - kPair + SharedOfPair(key, limit - kPair));
-    return head < kPair ? head : tail;
+    for (size_t at = 0;; at += kPaddingBytes) {
+      const char* const own = bytes_.view().data() + at;
+      const char* const other = key.bytes.data() + at;
+      const size_t equal = std::countr_one(
+          EqualBytes(own, other) | EqualBytes(own + kVectorBytes, other + kVectorBytes) << 16);
+      if (equal < kPaddingBytes || at + kPaddingBytes >= limit) return std::min(at + equal, limit);
+    }
   }
 
+  void Set(PaddedKey key) {
+    size_ = key.size();
+    bytes_.resize(size_ + kPaddingBytes);
+    char* const to = bytes_.data();
+    for (size_t at = 0; at < key.size(); at += kPaddingBytes) {
+      std::memcpy(to + at, key.bytes.data() + at, kPaddingBytes);
+    }
+  }
   void Set(std::string_view key) {
     size_ = key.size();
     bytes_.resize(size_ + kPaddingBytes);
@@ -88,11 +100,7 @@ class LastKey {
   PaddedKey padded() const { return {view()}; }
 
  private:
-  static constexpr size_t kPair = kVectorBytes;
-
-  size_t SharedOfPair(std::string_view key, size_t at) const {
-    return std::countr_one(EqualBytes(view().data() + at, &key[at]));
-  }
+  static_assert(kPaddingBytes == 2 * kVectorBytes);
 
   ByteBuffer bytes_;
   size_t size_ = 0;

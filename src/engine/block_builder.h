@@ -20,14 +20,14 @@ class BlockBuilder {
         prefix_(std::move(prefix)),
         tag_bytes_(tagged ? sst::kTagBytes : 0) {}
 
-  size_t Shared(std::string_view key) const { return last_key_.Shared(key); }
+  size_t Shared(PaddedKey key) const { return last_key_.Shared(key); }
 
   // `shared` is Shared(key). Returns where the entry's tag is, which its value follows.
   template <bool kSized = true>
   [[gnu::always_inline]] uint32_t Add(PaddedKey padded, std::string_view value, size_t shared,
                                       char kind = sst::kValue) {
     const std::string_view key = padded.bytes;
-    last_key_.Set(key);
+    last_key_.Set(padded);
     const size_t start = bytes_.size();
     bytes_.resize(start + 3 * kMaxVarintBytes + prefix_.size() + key.size() + sst::kTagBytes +
                   value.size() + kPaddingBytes);
@@ -52,7 +52,7 @@ class BlockBuilder {
   void Add(std::string_view key, std::string_view value) {
     LastKey copy;
     copy.Set(key);
-    Add<kSized>(copy.padded(), value, Shared(key));
+    Add<kSized>(copy.padded(), value, Shared(copy.padded()));
   }
   // In an index, which must have a prefix. Its blocks lie side by side, so between restarts it
   // holds only the change in size.

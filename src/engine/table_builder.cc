@@ -70,7 +70,7 @@ TableBuilder::TableBuilder(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
                                                            char kind) {
   const std::string_view key = padded.bytes;
   const std::string_view last = data_.last_key();
-  const size_t shared = data_.Shared(key);
+  const size_t shared = data_.Shared(padded);
   CHECK(entries_ == 0 || IsBefore(last, key, shared));
   // A block's key in the index is at or above its last, and below the next block's first.
   if (data_.size() >= options_.block_size &&

@@ -83,6 +83,11 @@ class EntryMaker {
     return made;
   }
 
+  // That of the one index, if MakeRows serves it.
+  std::optional<uint8_t> slot_of_rows() const {
+    return takes_rows_ ? std::optional(slots_[0].number) : std::nullopt;
+  }
+
   // By the targets' own definition alone.
   void Make(std::string_view key, bson::View document, auto& sink) {
     AssignKey(key, document);

@@ -5,6 +5,7 @@
 #include <iterator>
 #include <utility>
 
+#include "job/row_buffer.h"
 #include "job/sample.h"
 
 namespace underway::job {
@@ -125,6 +126,9 @@ class Scanner {
         maker_(shared.source.targets, shared.documents.paths(), shared.large_keys),
         sample_(shared.env.store, shared.source.collection, shared.documents.paths(), maker_) {
     if (shared.source.references) maker_.ReferToCached(shared.documents.Collection());
+    if (const std::optional<uint8_t> slot = maker_.slot_of_rows()) {
+      rows_.emplace(buffer, *slot, *shared.source.targets.functions[*slot]->generator());
+    }
   }
 
   void Work() {
@@ -171,7 +175,8 @@ class Scanner {
         end = Successor(scan.key());
         break;
       }
-      if (buffer_.full() || buffer_.bytes() >= std::min(spill_bytes_, turn_bytes_)) {
+      if (buffer_.full() || (rows_ && rows_->full()) ||
+          buffered_bytes() >= std::min(spill_bytes_, turn_bytes_)) {
         const std::string next = Successor(scan.key());
         run_.sources.Add({std::exchange(from_, next), next});
         Spill();
@@ -184,7 +189,9 @@ class Scanner {
   // One document or several. False once the round is over.
   bool Take(store::DocumentScan& scan) {
     const auto most = static_cast<uint32_t>(std::min(sample_.gap(), stride_.items_to_check()));
-    if (const uint32_t rows = maker_.MakeRows(scan, most, *this); rows != 0) {
+    uint32_t rows = rows_ ? rows_->Take(scan, most) : 0;
+    if (rows == 0) rows = maker_.MakeRows(scan, most, *this);
+    if (rows != 0) {
       sample_.Pass(rows);
       run_.documents += rows;
       bytes_ += rows * kLeastDocumentBytes;
@@ -197,8 +204,10 @@ class Scanner {
     return stride_.Step(bytes);
   }
 
+  uint64_t buffered_bytes() const { return buffer_.bytes() + (rows_ ? rows_->bytes() : 0); }
+
   void Spill() {
-    const uint64_t spilled = buffer_.bytes();
+    const uint64_t spilled = buffered_bytes();
     const Clock::time_point began = Clock::now();
     WriteRun();
     turn_bytes_ = TurnBytes();
@@ -213,7 +222,7 @@ class Scanner {
                                        ? std::max(kLeastSegmentBytes, buffer_.bytes() / segments)
                                        : std::numeric_limits<uint64_t>::max();
     // A run is smaller than its buffer, and the difference is given back.
-    const auto most_bytes = static_cast<int64_t>(buffer_.bytes());
+    const auto most_bytes = static_cast<int64_t>(buffered_bytes());
     const bool hold = shared_.holdable_bytes.fetch_sub(most_bytes) >= most_bytes;
     std::optional<SegmentWriter> writer;
     bool documents = copying_;
@@ -222,7 +231,7 @@ class Scanner {
       round_.Wrote(writer->file_bytes());
       writer.reset();
     };
-    buffer_.Drain([&](PaddedKey key, std::string_view value) {
+    const auto add = [&](PaddedKey key, std::string_view value) {
       // The documents come first, and are freed without waiting for the indexes.
       if (documents && key.bytes[0] != 0) {
         documents = false;
@@ -231,7 +240,8 @@ class Scanner {
       if (!writer) writer.emplace(shared_.files, hold);
       writer->Add(key, value);
       if (writer->raw_bytes() >= segment_bytes) finish();
-    });
+    };
+    rows_ ? rows_->Drain(add) : buffer_.Drain(add);
     if (writer) finish();
     shared_.holdable_bytes += most_bytes - static_cast<int64_t>(run_.held_bytes());
     round_.Finish(run_.sources, [&] {
@@ -251,7 +261,8 @@ class Scanner {
   uint64_t bytes_ = 0;
   Round::Stride stride_;
   SortBuffer& buffer_;
-  Run run_;                         // What `buffer_` will become.
+  std::optional<RowBuffer> rows_;
+  Run run_;                         // What the buffers will become.
   std::string from_;                // Of this piece, the first key that is not among its sources.
   std::vector<uint32_t> multikey_;  // By slot: the multikey entries in `buffer_`.
   EntryMaker maker_;

@@ -83,8 +83,9 @@ uint64_t RunReader::FirstOfNextBlock() {
   ReadVarint(at_);
   const size_t key_size = ReadVarint(at_);
   const size_t value_size = ReadVarint(at_);
-  const size_t shared = key_.Shared({at_, key_size});
-  key_.Set({at_, key_size});
+  const PaddedKey whole{{at_, key_size}};
+  const size_t shared = key_.Shared(whole);
+  key_.Set(whole);
   value_ = {at_ + key_size, value_size};
   at_ = value_.end();
   return CodeOf(key(), shared);

@@ -1,20 +1,16 @@
 #include "sort/radix.h"
 
-#include <array>
-#include <bit>
 #include <string_view>
 #include <utility>
 
 #include "sort/packing.h"
+#include "sort/word_sort.h"
 
 namespace underway::sort {
 namespace {
 
-constexpr size_t kFewRefs = 24;
 constexpr size_t kFewTies = 4;  // Larger groups wait in a list, which so stays small.
-constexpr size_t kRefsPerYield = 2048;
 constexpr size_t kPrefetch = 16;
-constexpr int kMaxRadixBits = 11;
 
 class Sorter {
  public:
@@ -57,13 +53,6 @@ class Sorter {
     }
   }
 
-  void Count(size_t refs) {
-    visited_ += refs;
-    if (visited_ < kRefsPerYield) return;
-    visited_ = 0;
-    runtime::Yield();
-  }
-
   void LoadWords(std::span<Ref> refs, size_t depth) const {
     ForEach(refs, [keys = keys_ + depth, end = std::to_address(refs.end()), depth](Ref& r) {
       if (&r + kPrefetch < end) __builtin_prefetch(keys + (&r)[kPrefetch].offset);
@@ -71,55 +60,9 @@ class Sorter {
     });
   }
 
-  // `to` may be where they are.
-  static void InsertionSort(std::span<Ref> refs, Ref* to) {
-    ForEach(refs, [to, end = to](const Ref ref) mutable {
-      Ref* at = end++;
-      for (; at != to && at[-1].word > ref.word; --at) *at = at[-1];
-      *at = ref;
-    });
-  }
-
-  // Stable. Each pass starts at the first bit in which its words differ.
-  void SortByWord(std::span<Ref> refs) { SortByWord(refs, scratch_, /*in_place=*/true); }
-
-  // Passes alternate between `refs` and `other`. The result is in the first if `in_place`.
-  void SortByWord(std::span<Ref> refs, Ref* other, bool in_place) {
-    Count(refs.size());
-    Ref* const result = in_place ? refs.data() : other;
-    if (refs.size() <= kFewRefs) return InsertionSort(refs, result);
-    uint64_t differing = 0;
-    ForEach(refs, [&, first = refs[0].word](const Ref& ref) { differing |= ref.word ^ first; });
-    if (differing == 0) return in_place ? void() : InsertionSort(refs, result);
-
-    const int width = static_cast<int>(std::bit_width(differing));
-    const int bits =
-        std::min({kMaxRadixBits, static_cast<int>(std::bit_width(refs.size())) + 1, width});
-    const size_t buckets = size_t{1} << bits;
-    const auto bucket = [shift = width - bits, mask = buckets - 1](const Ref& ref) {
-      return (ref.word >> shift) & mask;
-    };
-    std::array<uint32_t, size_t{1} << kMaxRadixBits> next;
-    std::fill_n(next.begin(), buckets, 0);
-    ForEach(refs, [&](const Ref& ref) { ++next[bucket(ref)]; });
-    uint32_t start = 0;
-    uint32_t sizes = 0;
-    for (size_t i = 0; i < buckets; ++i) {
-      sizes = std::max(sizes, next[i]);
-      start += std::exchange(next[i], start);
-    }
-    ForEach(refs, [&](const Ref& ref) { other[next[bucket(ref)]++] = ref; });
-
-    // Small buckets that follow each other are nearly in order, and one insertion sort serves all.
-    uint32_t sorted = 0;
-    start = 0;
-    for (size_t i = 0; i < buckets && sizes > kFewRefs; start = next[i++]) {
-      if (next[i] - start <= kFewRefs) continue;
-      InsertionSort({other + sorted, other + start}, result + sorted);
-      SortByWord({other + start, other + next[i]}, &refs[start], !in_place);
-      sorted = next[i];
-    }
-    InsertionSort({other + sorted, other + refs.size()}, result + sorted);
+  void SortByWord(std::span<Ref> refs) {
+    const auto word_of = [](const Ref& ref) { return ref.word; };
+    WordSort<Ref, decltype(word_of)>::Run(refs, scratch_, word_of, pacer_);
   }
 
   // Whether the keys that agree with this one up to `depth` have its fields, and so are in order.
@@ -135,7 +78,7 @@ class Sorter {
     for (auto first = refs.begin(); first != refs.end();) {
       const auto last =
           std::find_if(first + 1, refs.end(), [&](const Ref& r) { return r.word != first->word; });
-      Count(last - first);
+      pacer_.Count(last - first);
       if (last - first > 1 && !HaveEqualFields(*first, depth)) {
         const auto longer =
             std::partition(first, last, [&](const Ref& r) { return r.key_size <= depth; });
@@ -156,7 +99,7 @@ class Sorter {
   Ref* scratch_;
   std::vector<Group> pending_;
   bool fields_ = false;  // Whether the keys being sorted have theirs.
-  size_t visited_ = 0;
+  Pacer pacer_;
 };
 
 }  // namespace

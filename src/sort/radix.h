@@ -80,16 +80,17 @@ inline uint64_t WordAt(const char* bytes, size_t size) {
 }
 
 // Visits each in turn, and yields between thousands.
-[[gnu::always_inline]] inline void ForEach(std::span<Ref> refs, auto visit) {
-  constexpr size_t kRefsPerYield = 4096;
+template <class Item>
+[[gnu::always_inline]] inline void ForEach(std::span<Item> items, auto visit) {
+  constexpr size_t kItemsPerYield = 4096;
   for (;;) {
-    const size_t count = std::min(refs.size(), kRefsPerYield);
-    for (Ref& ref : refs.first(count)) {
-      PrefetchLater(&ref);
-      visit(ref);
+    const size_t count = std::min(items.size(), kItemsPerYield);
+    for (Item& item : items.first(count)) {
+      PrefetchLater(&item);
+      visit(item);
     }
-    refs = refs.subspan(count);
-    if (refs.empty()) return;
+    items = items.subspan(count);
+    if (items.empty()) return;
     runtime::Yield();
   }
 }

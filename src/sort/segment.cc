@@ -39,6 +39,12 @@ bool Decompress(std::string_view stored, char* raw, size_t size) {
   return LZ4_decompress_safe(stored.data(), raw, static_cast<int>(stored.size()), wanted) == wanted;
 }
 
+// Then fewer bytes are worth more time.
+bool DiskIsSlow() {
+  const runtime::Task* task = runtime::Task::Current();
+  return task != nullptr && task->scheduler().disk_rate(runtime::kWrite) <= kSlowDiskBytes;
+}
+
 }  // namespace
 
 std::string SegmentFiles::Name(uint64_t id) const {
@@ -55,7 +61,7 @@ std::vector<std::string> SegmentFiles::List() const {
 
 SegmentWriter::SegmentWriter(const SegmentFiles& files, bool hold)
     : segment_{.id = Load<uint64_t>(RandomBytes(sizeof(uint64_t)).data())},
-      compress_(files.compress),
+      compress_(files.compress || DiskIsSlow()),
       block_(kBlockBytes + kPaddingBytes, '\0'),
       compressor_(engine::AppendLz4ByFields, kAcceleration) {
   output_.assign(kFileHeader);
@@ -64,10 +70,10 @@ SegmentWriter::SegmentWriter(const SegmentFiles& files, bool hold)
 
 void SegmentWriter::Add(PaddedKey padded, std::string_view value) {
   const std::string_view key = padded.bytes;
-  size_t shared = last_key_.Shared(key);
+  size_t shared = last_key_.Shared(padded);
   if (shared == key.size()) return;
   CHECK(IsBefore(last_key_.view(), key, shared));
-  last_key_.Set(key);
+  last_key_.Set(padded);
   const size_t most_bytes = kMaxSizesBytes + key.size() + value.size();
   if (filled_ + most_bytes > kBlockBytes) EndBlock();
   if (filled_ == 0) {
@@ -115,12 +121,9 @@ void SegmentWriter::WriteBlock(std::string_view raw) {
   if (output_.size() >= kAppendBytes) Append();
 }
 
-// Onto the output. Where the disk is the limit, fewer bytes are worth more time.
+// Onto the output.
 void SegmentWriter::Compress(std::string_view raw) {
-  const runtime::Task* task = runtime::Task::Current();
-  if (task == nullptr || task->scheduler().disk_rate(runtime::kWrite) > kSlowDiskBytes) {
-    return compressor_.Append(raw, documents_, output_);
-  }
+  if (!DiskIsSlow()) return compressor_.Append(raw, documents_, output_);
   const size_t start = output_.size();
   output_.resize(start + raw.size());
   const size_t size = ZSTD_compress(output_.data() + start, raw.size(), raw.data(), raw.size(),

@@ -14,6 +14,8 @@ namespace underway::sort {
 
 class SortBuffer {
  public:
+  static constexpr size_t kLentSlackBytes = 256;
+
   // Pages are touched only as they fill.
   explicit SortBuffer(size_t capacity_bytes);
   ~SortBuffer();
@@ -40,12 +42,19 @@ class SortBuffer {
     any_fields_ |= !fields.empty();
   }
 
+  // Sets most of the free memory aside, and returns how many words that is. Once between Drains.
+  // What it holds lasts until the entry that follows the next Drain. kLentSlackBytes follow it.
+  size_t Lend();
+  // It may move with any Reserve.
+  uint64_t* lent() { return reinterpret_cast<uint64_t*>(memory_ + lent_at_); }
+
   // Only while it is empty. Unless it grows, it keeps the pages that it has touched.
   void Resize(size_t capacity_bytes);
 
   size_t capacity() const { return capacity_; }
   bool full() const { return used() >= capacity_; }
-  size_t bytes() const { return bytes_; }
+  size_t bytes() const { return bytes_ - lent_bytes_; }
+  size_t size() const { return count_; }
 
   // Sorts, calls `visit(key, value)` for each entry in order, and empties the buffer.
   template <class Visit>
@@ -72,7 +81,7 @@ class SortBuffer {
         runtime::Yield();
       }
     }
-    bytes_ = 0;
+    bytes_ = lent_bytes_ = 0;
     count_ = 0;
     any_fields_ = false;
     Resize(capacity_);
@@ -103,6 +112,7 @@ class SortBuffer {
   size_t mapped_;
   char* memory_;
   size_t bytes_ = 0;
+  size_t lent_at_ = 0, lent_bytes_ = 0;  // Among those bytes.
   size_t count_ = 0;
   bool any_fields_ = false;
 };

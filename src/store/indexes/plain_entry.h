@@ -197,29 +197,6 @@ class PlainEntry {
     return index::kReadDocument;
   }
 
- private:
-  static constexpr size_t kRankBits = 8 * sizeof(column::Slot::rank);
-  static constexpr size_t kMostPatternFields = 4;
-
-  struct PatternField {
-    const column::Slot* slots;
-    const char* bytes;
-    uint32_t shape;
-    bool descending;
-  };
-
-  // Its rank and its type.
-  static uint32_t ShapeOf(const column::Slot& slot) {
-    static_assert(offsetof(column::Slot, rank) == 4 && offsetof(column::Slot, size) == 7);
-    return std::bit_cast<uint64_t>(slot) >> 32 & 0xffffff;
-  }
-
-  [[gnu::always_inline]] void NoteMarks(bson::Value value, size_t field) {
-    if (value.is(bson::Type::kNull) || value.is(bson::Type::kUndefined)) [[unlikely]] {
-      if (generator_.keeps_marks()) marks_ |= index::MarksOf(value, field);
-    }
-  }
-
   // A column's bytes are padded. So a short string needs no branch on its length, which changes
   // from row to row.
   [[gnu::always_inline]] static char* WriteColumnKey(char* at, bson::Value value, bool descending) {
@@ -238,6 +215,29 @@ class PlainEntry {
       }
     }
     return bson::WriteKey(at, value, descending);
+  }
+
+  // Its rank and its type.
+  static uint32_t ShapeOf(const column::Slot& slot) {
+    static_assert(offsetof(column::Slot, rank) == 4 && offsetof(column::Slot, size) == 7);
+    return std::bit_cast<uint64_t>(slot) >> 32 & 0xffffff;
+  }
+
+ private:
+  static constexpr size_t kRankBits = 8 * sizeof(column::Slot::rank);
+  static constexpr size_t kMostPatternFields = 4;
+
+  struct PatternField {
+    const column::Slot* slots;
+    const char* bytes;
+    uint32_t shape;
+    bool descending;
+  };
+
+  [[gnu::always_inline]] void NoteMarks(bson::Value value, size_t field) {
+    if (value.is(bson::Type::kNull) || value.is(bson::Type::kUndefined)) [[unlikely]] {
+      if (generator_.keeps_marks()) marks_ |= index::MarksOf(value, field);
+    }
   }
 
   [[gnu::always_inline]] static Sizes WriteRest(const char* begin, char* at,

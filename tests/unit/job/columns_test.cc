@@ -1,6 +1,8 @@
 // Builds that read only the paths that they need make what whole documents would.
+#include "base/metrics.h"
 #include "bson/json.h"
 #include "job/sample.h"
+#include "job/value_numbers.h"
 #include "support/random_bson.h"
 #include "unit/job/fixture.h"
 
@@ -153,6 +155,101 @@ TEST_F(ColumnsTest, AnOddDocumentAmongManyOfOneShapeGetsItsOwnEntry) {
     ExpectTheDefinitionsEntries(job);
     db_->Change(catalog::AbortJob{job});
   }
+}
+
+int64_t PackedRows() {
+  const std::string all = metrics::RenderAll();
+  const std::string_view name = "\nunderway_build_packed_rows_total ";
+  return std::stoll(all.substr(all.find(name) + name.size()));
+}
+
+// Fields that keep their types and their order, but for one document in a hundred.
+bson::Document RegularDocument(test::RandomBson& random, bson::Value id, int number) {
+  const auto few = [&](int count) { return std::string(random.Below(count), 'a'); };
+  bson::Builder out;
+  const bool odd = random.OneIn(100);
+  out.Add("_id", id);
+  if (odd && random.OneIn(3)) out.Add("late", 1);
+  out.Add("int", odd && random.OneIn(3) ? AnyField(random, 1).value()
+                                        : bson::OwnedValue::Int32(random.Below(600) - 300).value());
+  out.Add("long", odd ? INT64_MAX : int64_t{random.Below(70'000)} - 9);
+  out.Add("huge", static_cast<int64_t>(random.Bits() | uint64_t{1} << 40));
+  out.Add("date", bson::Date{(random.Below(1000) - 10) * int64_t{86'400'007}});
+  // Its range outgrows what the first rows showed.
+  out.Add("drift", bson::Date{int64_t{1} << number / 48 % 63});
+  out.Add("word",
+          few(4) + random.Pick({"", "\1", "b", "\xff"}) + (odd ? std::string(1, '\0') : ""));
+  out.Add("phrase", "more than sixteen bytes " + few(9)).Add("same", "x");
+  out.Add("code", std::to_string(random.Bits()).substr(0, odd ? 18 : 9));
+  out.Add("oid", bson::Value(bson::Type::kObjectId, few(5).append(12, '\0').substr(0, 12)));
+  out.Add("flag", random.OneIn(2)).Add("bin", bson::Binary{few(3), random.Pick<uint8_t>({0, 4})});
+  out.Open("sub").Add(odd ? "other" : "n", random.Below(5)).Add("word", few(3)).Close();
+  if (!odd) out.Add("late", random.Below(3));
+  return out.Add("padding", bson::Binary{Padding(random).substr(0, 500)}).Finish();
+}
+
+TEST_F(ColumnsTest, RowsThatAreSortedAsNumbersGiveTheEntriesOfTheirDocuments) {
+  const std::vector<std::string> all = {"int",  "long", "huge",  "date",    "drift", "word",
+                                        "same", "code", "oid",   "phrase",  "flag",  "bin",
+                                        "late", "_id",  "sub.n", "sub.word"};
+  const int64_t before = PackedRows();
+  int builds = 0;
+  for (int seed = 0; seed < 4; ++seed) {
+    SCOPED_TRACE(seed);
+    test::RandomBson random(seed);
+    db_->Change(catalog::CreateCollection{kNs, seed == 3 ? catalog::Format{2, "late"} : kFormat1});
+    const auto write = [&](int step) {
+      std::vector<bson::Document> documents;
+      for (int n = 0; n < kDocuments; n += step) {
+        const bson::OwnedValue id =
+            seed == 1   ? bson::OwnedValue(bson::Type::kObjectId, fmt::format("{:012}", n))
+            : seed == 2 ? test::JsonValue(fmt::format(R"("{:04}{}")", n, std::string(n % 9, 'k')))
+                        : bson::OwnedValue::Int32(n - 100);
+        documents.push_back(RegularDocument(random, id.value(), n));
+      }
+      db_->Put(kNs, documents);
+    };
+    write(1);
+    store().Barrier();
+    write(97);
+    for (int number = 0; number < 16; ++number, ++builds) {
+      std::vector<std::string> paths = all;
+      bson::Builder key;
+      for (int fields = random.Pick({1, 2, 2, 3, 3, 6}); fields > 0; --fields) {
+        const auto path = paths.begin() + random.Below(paths.size());
+        key.Add(*path, random.Pick({1, 1, -1}));
+        paths.erase(path);
+      }
+      catalog::IndexSpec spec = Spec("regular", "{}");
+      spec.key = key.Finish();
+      if (spec.key.view().begin()->name == "_id") continue;
+      const catalog::JobId job = StartBuild({spec});
+      while (Advance()) ASSERT_FALSE(builder_->state().whole_documents);
+      ExpectTheDefinitionsEntries(job);
+      db_->Change(catalog::AbortJob{job});
+    }
+    db_->Change(catalog::DropCollection{kNs});
+  }
+  EXPECT_GT(PackedRows() - before, builds * kDocuments / 4);
+}
+
+TEST_F(ColumnsTest, AFieldWhoseValuesStopRepeatingIsNoLongerPacked) {
+  constexpr int kMany = 4 * ValueNumbers::kMostValues;
+  options_.threads = 1;
+  db_->Change(catalog::CreateCollection{kNs, kFormat1});
+  test::RandomBson random(0);
+  std::vector<bson::Document> documents;
+  for (int id = 0; id < kMany; ++id) {
+    const int value = id < kMany / 8 ? id % 3 : random.Below(1 << 30);
+    documents.push_back(bson::Builder().Add("_id", id).Add("a", std::to_string(value)).Finish());
+  }
+  db_->Put(kNs, documents);
+  store().Barrier();
+  const int64_t before = PackedRows();
+  const catalog::JobId job = StartBuild({Spec("a", R"({"a": -1})")});
+  while (Advance()) continue;
+  ExpectTheDefinitionsEntries(job);
+  EXPECT_GT(PackedRows() - before, ValueNumbers::kMostValues);
 }
 
 // Few names and values, so that fields often pass through one array and keys often repeat.

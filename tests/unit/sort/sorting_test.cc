@@ -266,7 +266,7 @@ TEST_P(RunTest, IsCompressedHarderOnALimitedDisk) {
     runtime::Yield();
   }
   const sort::Run limited = Write(entries);
-  EXPECT_EQ(limited.segments[0].index_offset < usual.segments[0].index_offset * 9 / 10, GetParam());
+  EXPECT_LT(limited.segments[0].index_offset, usual.segments[0].index_offset * 9 / 10);
   EXPECT_EQ(Read({limited}), Read({usual}));
 }
 
