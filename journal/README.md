@@ -86,6 +86,7 @@ The lists below say what each design note decided.
 
 ## Keeping jobs out of requests' way
 
+- [One queue for the disk, and one for the cores](design/one-scheduler.md): One function turns backlogs into shares, and a limit that was only inferred is tested by lifting it.
 - [Pacing a job](design/job-pacing.md): One scheduler shares the cores and the disk between requests, upkeep and jobs.
 - [Placing threads, and floors](design/placement-and-floors.md): Network threads are pinned where a member owns its cores, and idle work makes up its arrears.
 - [Ending a build](design/drain-and-verdict.md): A large side buffer is merged into tables, and the verdict sweeps an index that has changed throughout.
@@ -104,7 +105,7 @@ The lists below say what each design note decided.
 - [Serving requests in rounds](design/request-rounds.md): A network thread does like work together, and keeps memory on one core.
 - [Cheaper requests](design/cheaper-requests.md): Shapes are parsed and planned once, and writes keep the heads of index groups current.
 - [The write lane](design/write-lane.md): A round's writes gather, and share one log entry.
-- [The leader's check of a unique key](design/unique-key-check.md): Asking the filters directly nearly halved its cost, but builds were slower, so that was reverted.
+- [The leader's check of a unique key](design/unique-key-check.md): Asking the filters directly nearly halves its cost.
 - [Hot documents in transactions](design/hot-counters.md): Why a lock is held until the commit is known.
 - [Updates of large documents](design/large-updates.md): Their blocks are reused, and their copies remain.
 - [Pushing back](design/overload.md): A queue is limited to what its measured rate clears in the delay allowed.

@@ -3,6 +3,8 @@
 
 #include <rocksdb/db.h>
 
+#include <algorithm>
+
 namespace underway::engine {
 
 // In tables of level 0. From here on each further table slows writes by a fifth, down to 16 KiB a
@@ -11,6 +13,11 @@ inline constexpr int kSlowedAtTables = 40;
 inline constexpr int kNeverStoppedTables = 1 << 30;
 inline constexpr int kManyTables = kSlowedAtTables / 2;
 inline constexpr int kNearStallTables = kSlowedAtTables * 3 / 4;
+
+// As in runtime::Backlogs. Half of it is kManyTables.
+inline double Level0Backlog(int tables) {
+  return std::max(0.0, 0.5 + 0.5 * (tables - kManyTables) / (kNearStallTables - kManyTables));
+}
 
 // For a family whose compaction has been lost in a restart, or lacks room. Writes must not wait for
 // it. So if level 0 is high, only tables beyond it count. Returns whether.

@@ -29,7 +29,7 @@ Position StoreMachine::Checkpoint(const std::filesystem::path& directory) {
 std::string StoreMachine::ReadCheckpoint(const std::filesystem::path& file, uint64_t offset,
                                          size_t size, Deadline due) try {
   const auto overdue = [due] { return Clock::now() > due; };
-  const runtime::Task task(store_.scheduler(), runtime::Priority::kUpkeep, {.cancelled = overdue});
+  const runtime::Task task(store_.scheduler(), runtime::Priority::kCopy, {.cancelled = overdue});
   const engine::FileReader reader(*store_.HoldFiles(), std::filesystem::absolute(file).string());
   std::string bytes(size, '\0');
   size_t done = 0;

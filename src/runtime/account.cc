@@ -7,8 +7,8 @@
 namespace underway::runtime {
 namespace {
 
-constexpr std::array<std::string_view, kPriorities.size()> kPriorityNames = {"urgent", "flush",
-                                                                             "job", "upkeep"};
+constexpr std::array<std::string_view, kPriorities.size()> kPriorityNames = {"flush", "job", "copy",
+                                                                             "upkeep"};
 
 ByPriority<Account> accounts;
 

@@ -10,13 +10,23 @@ constexpr std::chrono::milliseconds kMostApplyLag{100};
 // Jobs in the idle class seldom make requests wait for a core, and a noisy machine often does.
 constexpr double kSocketTolerance = 4;
 constexpr Seconds kDiskSharedFor{3};
-constexpr double kBytesPerRead = 8 << 10;  // Of a request.
+constexpr double kBytesPerSync = 4 << 10;  // It writes its last page again.
+
+double Increase(int64_t& last, int64_t total) {
+  return static_cast<double>(total - std::exchange(last, total));
+}
 
 }  // namespace
 
 void Policy::SetCeilings(const Machine& machine) {
   cores_.SetCeiling(machine);
   for (const Direction way : {kRead, kWrite}) disk_[way].SetCeiling(machine.disk[way]);
+}
+
+void Policy::SetBacklogs(Clock::time_point now, const Backlogs& backlogs) {
+  const ByPriority<Share> shares = SharesFor(backlogs);
+  cores_.SetShares(shares);
+  for (DiskQueue& queue : disk_) queue.SetShares(now, shares);
 }
 
 void Policy::ObserveWaits(const Waits& waits, Seconds elapsed) {
@@ -27,22 +37,18 @@ void Policy::ObserveWaits(const Waits& waits, Seconds elapsed) {
   // After a time without background work, the waits are not its doing.
   cores_.ObserveQueue(elapsed > 10 * kWaitsInterval ? 0 : pressure, elapsed);
 
-  const int64_t syncs = waits.log_syncs.Count() - log_syncs_;
-  log_syncs_ += syncs;
-  const int64_t reads = waits.table_reads - std::exchange(table_reads_, waits.table_reads);
+  const double syncs = Increase(log_syncs_, waits.log_syncs.Count());
+  const double reads = Increase(table_reads_, waits.table_reads);
   since_disk_request_ = syncs + reads > 0 ? Seconds::zero() : since_disk_request_ + elapsed;
   sync_.Observe(waits.log_syncs, elapsed);
-  const auto moved = [&](Direction way) {
-    return static_cast<double>(waits.disk_bytes[way] -
-                               std::exchange(disk_bytes_[way], waits.disk_bytes[way]));
+  const auto observe = [&](Direction way, DiskUse requests) {
+    disk_[way].Observe(elapsed, requests, Increase(capped_bytes_[way], waits.capped_bytes[way]),
+                       DiskIsShared());
   };
-  disk_[kRead].Observe(elapsed,
-                       {kBytesPerRead * static_cast<double>(reads), static_cast<double>(reads)},
-                       moved(kRead));
-  const auto logged =
-      static_cast<double>(waits.log_bytes - std::exchange(log_bytes_, waits.log_bytes));
-  disk_[kWrite].Observe(elapsed, {logged, kOperationsPerSync * static_cast<double>(syncs)},
-                        moved(kWrite));
+  observe(kRead, {Increase(read_bytes_, waits.read_bytes) - disk_[kRead].charged_bytes(), reads});
+  // The kernel's count would not do here: it has a whole folio of its cache for each sync.
+  observe(kWrite, {Increase(log_bytes_, waits.log_bytes) + kBytesPerSync * syncs,
+                   kOperationsPerSync * syncs});
 }
 
 Deadline Policy::ChargeCore(Priority priority, Clock::time_point now, Seconds used) {
@@ -50,16 +56,17 @@ Deadline Policy::ChargeCore(Priority priority, Clock::time_point now, Seconds us
   return cores_.Charge(priority, now, used);
 }
 
-Deadline Policy::ChargeDisk(Priority priority, Direction direction, Clock::time_point now,
-                            DiskUse use, Clock::duration waited, bool exempt) {
-  const Deadline until = disk_[direction].Charge(now, use, waited, exempt || !DiskIsShared());
-  if (priority != Priority::kJob || direction != kWrite || !DiskIsShared()) return until;
-  return std::max(until, sync_.Charge(now, use.bytes));
+DiskQueue::Place Policy::ChargeDisk(Priority priority, Direction direction, Clock::time_point now,
+                                    DiskUse use, Clock::duration waited) {
+  const bool job_writes = priority == Priority::kJob && direction == kWrite;
+  if (job_writes && DiskIsShared()) sync_.OnJobWrite(use.bytes);
+  return disk_[direction].Charge(now, priority, use, waited,
+                                 job_writes ? sync_.limit() : kUnlimited);
 }
 
 double Policy::disk_rate(Direction direction) const {
-  if (!DiskIsShared()) return kUnlimited;
-  return std::min(disk_[direction].rate(), direction == kWrite ? sync_.rate() : kUnlimited);
+  const bool synced = direction == kWrite && DiskIsShared();
+  return std::min(disk_[direction].rate(), synced ? sync_.rate() : kUnlimited);
 }
 
 bool Policy::DiskIsShared() const { return since_disk_request_ < kDiskSharedFor; }

@@ -1,26 +1,18 @@
-// Decides when background work may go on, from what it has used and how long requests queue.
+// Decides when background work may go on. One rule turns backlogs into shares (backlog.h), and a
+// queue for the cores and one for each direction of the disk divide what requests leave by those.
+//
 // No clock, thread or I/O, so tests run it against a simulated machine. Not thread-safe.
 #pragma once
 
 #include <array>
 
-#include "base/metrics.h"
-#include "runtime/core_budget.h"
-#include "runtime/disk_budget.h"
+#include "runtime/core_queue.h"
+#include "runtime/disk_queue.h"
 #include "runtime/queue_time.h"
 #include "runtime/sync_budget.h"
+#include "runtime/waits.h"
 
 namespace underway::runtime {
-
-// Running totals of the time that requests have waited.
-struct Waits {
-  metrics::Distribution socket;     // For a core.
-  metrics::Distribution log_syncs;  // For the disk.
-  int64_t table_reads = 0;          // How often, likewise.
-  Clock::duration apply_lag{};      // Of the oldest entry now.
-  int64_t log_bytes = 0;
-  std::array<int64_t, 2> disk_bytes{};  // By Direction: Machine::Moved.
-};
 
 class Policy {
  public:
@@ -30,36 +22,35 @@ class Policy {
 
   explicit Policy(const Machine& machine) { SetCeilings(machine); }
   void SetCeilings(const Machine& machine);
+  void SetBacklogs(Clock::time_point now, const Backlogs& backlogs);
 
   // The whole process's, since the last call.
   void ObserveUse(Seconds used, Seconds elapsed) { cores_.ObserveUse(used, elapsed); }
   void ObserveWaits(const Waits& waits, Seconds elapsed);
-  CoreBudget& cores() { return cores_; }
 
-  // Both return when the thread may go on. A transfer that is `exempt` is counted but need not
-  // wait.
+  // Returns when the thread may go on.
   Deadline ChargeCore(Priority priority, Clock::time_point now, Seconds used);
-  Deadline ChargeDisk(Priority priority, Direction direction, Clock::time_point now, DiskUse use,
-                      Clock::duration waited, bool exempt = false);
+  // The thread may go on once that is due in the disk's queue.
+  DiskQueue::Place ChargeDisk(Priority priority, Direction direction, Clock::time_point now,
+                              DiskUse use, Clock::duration waited);
 
-  // kUnlimited while no request uses the disk.
+  CoreQueue& cores() { return cores_; }
+  DiskQueue& disk(Direction direction) { return disk_[direction]; }
+  // Of jobs. kUnlimited while no request uses the disk.
   double disk_rate(Direction direction) const;
-  size_t transfer_bytes(Direction direction) const { return disk_[direction].transfer_bytes(); }
-  bool operations_are_scarce(Direction direction) const {
-    return disk_[direction].operations_are_scarce();
-  }
 
  private:
   bool DiskIsShared() const;
 
-  CoreBudget cores_;
-  std::array<DiskBudget, 2> disk_;
+  CoreQueue cores_;
+  std::array<DiskQueue, 2> disk_;
   SyncBudget sync_;
   QueueTime socket_;
   int64_t log_syncs_ = 0;
-  int64_t log_bytes_ = 0;
   int64_t table_reads_ = 0;
-  std::array<int64_t, 2> disk_bytes_{};
+  int64_t log_bytes_ = 0;
+  int64_t read_bytes_ = 0;
+  std::array<int64_t, 2> capped_bytes_{};
   bool job_ran_ = false;  // Since ObserveWaits.
   Seconds since_disk_request_{kUnlimited};
 };

@@ -7,14 +7,14 @@
 namespace underway::runtime {
 
 enum class Priority {
-  kUrgentUpkeep,  // It has fallen behind, and writes will soon wait for it.
-  kFlush,         // Jobs may wait for it.
+  kFlush,
   kJob,
-  kUpkeep,
+  kCopy,    // Of the store, for another member or a backup.
+  kUpkeep,  // Compactions and other chores.
 };
 
-inline constexpr std::array kPriorities = {Priority::kUrgentUpkeep, Priority::kFlush,
-                                           Priority::kJob, Priority::kUpkeep};
+inline constexpr std::array kPriorities = {Priority::kFlush, Priority::kJob, Priority::kCopy,
+                                           Priority::kUpkeep};
 
 template <typename T>
 struct ByPriority {

@@ -30,6 +30,12 @@ inline constexpr double kOperationsPerSync = 3;
 inline constexpr double kOperationsPerFile = 3 * kOperationsPerSync;
 
 struct DiskUse {
+  DiskUse& operator+=(const DiskUse& more) {
+    bytes += more.bytes;
+    operations += more.operations;
+    return *this;
+  }
+
   double bytes = 0;
   double operations = 0;
 };

@@ -1,5 +1,5 @@
 // The one owner of a member's cores and disk. Requests come first, and never call it. Threads that
-// do background work (task.h) report what they use, and it tells them when to go on.
+// do background work (task.h) report what they use, and it tells them when to go on (policy.h).
 //
 // Those calls also take its readings. Its one thread serves timers (timer.h). Thread-safe.
 #pragma once
@@ -10,23 +10,16 @@
 #include <memory>
 #include <mutex>
 
-#include "runtime/head_start.h"
-#include "runtime/policy.h"
+#include "runtime/backlog.h"
+#include "runtime/machine.h"
+#include "runtime/waits.h"
+#include "runtime/weighted_queue.h"
 
 namespace underway::runtime {
 
 class EventLoop;
 class IdleClass;
-
-// Those that this process's metrics have recorded.
-Waits RecordedWaits();
-
-// How upkeep has fallen behind the writes, and so how much of it may wait for a head start to end.
-enum class Behind {
-  kCompactions,  // All of it may.
-  kFlushes,      // All but flushes may.
-  kNearStall,    // None may.
-};
+class Policy;
 
 class Scheduler {
  public:
@@ -39,13 +32,10 @@ class Scheduler {
   // As it was at the start.
   const Machine& machine() const { return machine_; }
 
-  // Upkeep is falling behind the writes. For some seconds all of it is urgent, and passes the
-  // disk's limit.
-  void HurryUpkeep(Behind behind);
-  bool hurried(Priority priority) const;
-  // For a build that should end within seconds. It lasts no longer than the result, which must not
-  // outlive the scheduler.
-  [[nodiscard]] std::shared_ptr<void> GiveHeadStart();
+  // See Backlogs. They take no lock, so apply may call them.
+  void SetFlushBacklog(double backlog, bool awaited);
+  void SetCompactionBacklog(double backlog) { compactions_ = backlog; }
+  Backlogs backlogs() const { return {flushes_, compactions_, flush_is_awaited_}; }
 
   // This member keeps its cores busy, and nothing else does. See placement.h.
   void SetOwnsBusyCores(bool owns) { owns_busy_cores_ = owns; }
@@ -62,18 +52,28 @@ class Scheduler {
   friend class Task;
   friend class Timer;
 
+  struct Turn {
+    WeightedQueue::Ticket ticket;
+    Deadline due;
+    bool for_syncs = false;  // Rather than for the cap.
+  };
+
   EventLoop& timer_loop();
 
   // As in Policy.
   Deadline ChargeCore(Priority priority, Seconds used);
-  Deadline ChargeDisk(Priority priority, Direction direction, DiskUse use, Clock::duration waited);
+  Turn ChargeDisk(Priority priority, Direction direction, DiskUse use, Clock::duration waited);
+  Deadline Due(Direction direction, WeightedQueue::Ticket ticket);
   void Observe(Clock::time_point now);
-  void ShareFloors();
+  void Divide(Clock::time_point now);
 
   const std::function<Machine()> read_machine_;
   const Machine machine_ = read_machine_();
   const std::function<Waits()> waits_;
-  std::array<std::atomic<Deadline>, 3> hurried_until_;  // By Behind.
+  std::atomic<double> flushes_ = 0;
+  std::atomic<double> compactions_ = 0;
+  std::atomic<bool> flush_is_awaited_ = false;
+  std::atomic<bool> flush_is_pressing_ = false;
   std::atomic<bool> owns_busy_cores_ = false;
   std::array<std::atomic<double>, 2> disk_rates_ = {kUnlimited, kUnlimited};
   std::array<std::atomic<size_t>, 2> transfer_bytes_ = {kTransferBytes, kTransferBytes};
@@ -83,10 +83,9 @@ class Scheduler {
   std::shared_ptr<EventLoop> timer_loop_;
   const std::unique_ptr<IdleClass> idle_class_;
 
-  std::mutex mutex_;
-  HeadStart head_start_;
+  std::mutex mutex_;  // Guards the rest. Its holder may be in the idle class.
   Machine latest_machine_ = machine_;
-  Policy policy_;
+  const std::unique_ptr<Policy> policy_;
   Clock::time_point use_read_at_ = Clock::now();
   Clock::time_point waits_read_at_ = use_read_at_;
   Clock::time_point machine_read_at_ = use_read_at_;

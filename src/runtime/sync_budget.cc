@@ -19,16 +19,14 @@ constexpr Seconds kSlack{0.0002};
 constexpr double kDoublings = 1;
 constexpr double kHalvings = 2;
 constexpr double kMostSlowdown = 3;
-constexpr int64_t kLeastSyncs = 10;  // Fewer say too little.
+constexpr double kClearlySlow = 1.2;  // A limit that works keeps the slowdown near 1.
+constexpr int64_t kLeastSyncs = 10;   // Fewer say too little.
+constexpr Seconds kLeastEvidence{0.2};
+constexpr Seconds kTestLength{0.5};
 constexpr Seconds kMemory{20};
 constexpr Seconds kShortMemory{1};
 
 }  // namespace
-
-Deadline SyncBudget::Charge(Clock::time_point now, double bytes) {
-  written_ += bytes;
-  return limit_ == kUnlimited ? now : bucket_.Take(now, bytes, limit_);
-}
 
 // A mean would follow the stalls that any disk has now and then.
 void SyncBudget::Observe(const metrics::Distribution& syncs, Seconds elapsed) {
@@ -41,26 +39,56 @@ void SyncBudget::Observe(const metrics::Distribution& syncs, Seconds elapsed) {
 }
 
 void SyncBudget::Judge(Seconds median, double written, Seconds elapsed) {
-  const double rate = written / elapsed.count();
   const double slowly = std::min(1.0, elapsed / kMemory);
   const double quickly = std::min(1.0, elapsed / kShortMemory);
   lately_written_ = (1 - slowly) * lately_written_ + written;
-  throughput_ = std::max(rate, (1 - quickly) * throughput_);
+  throughput_ = std::max(written / elapsed.count(), (1 - quickly) * throughput_);
   if (normal_ == Seconds::zero()) normal_ = median;
   if (median < normal_ || throughput_ < kHarmlessRate) {
     normal_ += (median < normal_ ? quickly : slowly) * (median - normal_);
   }
+  probation_.Age(elapsed);
+  phase_ += elapsed;
 
   const Seconds lasting = std::min(median, std::exchange(last_median_, median));
   const double slowdown = std::min(lasting / (kSlowFactor * normal_ + kSlack), kMostSlowdown);
-  const bool slow = slowdown > 1;
-  if (slow && throughput_ < kFloor) return;
-  if (slow) limit_ = std::min(limit_, throughput_);
-  const double doublings = (slow ? kHalvings : kDoublings) * (1 - slowdown);
-  limit_ = std::max(kFloor, limit_ * std::exp2(doublings * elapsed.count()));
-  if (lately_written_ < kFreeBytes || limit_ > kLiftedAt * std::max(throughput_, kHarmlessRate)) {
-    limit_ = kUnlimited;
+  const bool slow = slowdown > kClearlySlow && throughput_ >= kFloor;
+  slow_for_ = slow ? slow_for_ + elapsed : Seconds::zero();
+  if (rate_ == kUnlimited) {
+    if (slow_for_ < probation_.doubt() * kLeastEvidence || lately_written_ < kFreeBytes) return;
+    rate_ = std::max(kFloor, throughput_ / 2);
+    Enter(/*testing=*/false);
+  } else if (!testing_) {
+    Hold(slowdown, elapsed);
+  } else if (slow) {
+    probation_.Confirm();
+    Enter(/*testing=*/false);
+  } else if (phase_ >= kTestLength) {
+    Forget(/*refuted=*/true);
   }
+}
+
+void SyncBudget::Hold(double slowdown, Seconds elapsed) {
+  const bool uncured = slowdown > kClearlySlow;
+  if (uncured && rate_ == kFloor) return Forget(/*refuted=*/true);
+  const double doublings = (slowdown > 1 ? kHalvings : kDoublings) * (1 - slowdown);
+  rate_ = std::max(kFloor, rate_ * std::exp2(doublings * elapsed.count()));
+  if (lately_written_ < kFreeBytes || rate_ > kLiftedAt * std::max(throughput_, kHarmlessRate)) {
+    Forget(/*refuted=*/false);
+  } else if (phase_ >= probation_.lease()) {
+    uncured ? Forget(/*refuted=*/true) : Enter(/*testing=*/true);
+  }
+}
+
+void SyncBudget::Enter(bool testing) {
+  testing_ = testing;
+  phase_ = slow_for_ = last_median_ = {};
+}
+
+void SyncBudget::Forget(bool refuted) {
+  refuted ? probation_.Refute() : probation_.Restart();
+  rate_ = kUnlimited;
+  Enter(/*testing=*/false);
 }
 
 }  // namespace underway::runtime

@@ -109,7 +109,7 @@ void Task::EndSlice(Clock::time_point now) {
   if (until > now) {
     SleepUntil(until, Activity::kHeldForCores);
   } else if (!repaying &&
-             (lifts_ || priority_ != Priority::kFlush || !scheduler_.hurried(priority_))) {
+             (lifts_ || priority_ != Priority::kFlush || !scheduler_.flush_is_pressing_)) {
     sched_yield();
   }
   const Clock::time_point back = Clock::now();
@@ -140,10 +140,21 @@ uint64_t Task::Transfer(Direction direction, DiskUse written, const std::functio
     unsettled_[Activity::kOnDisk] += elapsed;
   }
   unsettled_.bytes[direction] += static_cast<uint64_t>(use.bytes);
-  SleepUntil(std::min(scheduler_.ChargeDisk(priority_, direction, use, waited), options_.overdue),
-             direction == kRead ? Activity::kHeldByReadCap : Activity::kHeldByWriteCap);
+  AwaitTurn(direction, scheduler_.ChargeDisk(priority_, direction, use, waited));
   if (current == this && began - settled_.at >= kSettleInterval) Settle(Clock::now());
   return static_cast<uint64_t>(use.bytes);
+}
+
+// Other work that joins the queue delays a turn, and a lifted limit brings it forward.
+void Task::AwaitTurn(Direction direction, Scheduler::Turn turn) {
+  const Activity reason = turn.for_syncs       ? Activity::kHeldBySyncs
+                          : direction == kRead ? Activity::kHeldByReadCap
+                                               : Activity::kHeldByWriteCap;
+  for (Deadline now = Clock::now(); now < std::min(turn.due, options_.overdue) && !cancelled();
+       now = Clock::now()) {
+    SleepUntil(std::min({turn.due, options_.overdue, now + kLongestSleep}), reason);
+    turn.due = scheduler_.Due(direction, turn.ticket);
+  }
 }
 
 void Task::SleepUntil(Deadline until, Activity reason) {

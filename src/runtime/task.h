@@ -68,6 +68,7 @@ class Task {
   void EnterIdleClass();
   void LeaveIdleClass();
   void EndSlice(Clock::time_point now);
+  void AwaitTurn(Direction direction, Scheduler::Turn turn);
   void SleepUntil(Deadline until, Activity reason);
   void Settle(Clock::time_point now);
 

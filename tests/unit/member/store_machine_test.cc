@@ -15,6 +15,7 @@
 #include "bson/json.h"
 #include "effect/patch.h"
 #include "log/disk.h"
+#include "runtime/policy.h"
 #include "runtime/scheduler.h"
 #include "support/applied_store.h"
 #include "support/temp_dir.h"

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <queue>
 #include <random>
 #include <vector>
@@ -27,6 +28,7 @@ struct Disk {
     const double cost = std::max(bytes / cap.bytes, operations / cap.operations);
     free_at = std::max(free_at, now);
     for (; accident_at < free_at; accident_at += Exponential(accident_gap)) {
+      if (std::fmod(accident_at, spell + calm) > spell) continue;
       free_at = std::max(free_at, accident_at + Exponential(accident_length));
     }
     if (!beats) return (free_at += std::max(cost, bytes / kFastBytes)) + kLatency;
@@ -42,6 +44,8 @@ struct Disk {
   bool beats = false;
   double accident_gap = 0;  // The mean time between stalls that have other causes.
   double accident_length = 0.015;
+  double spell = 1;  // They come for this long, and then stay away for `calm`.
+  double calm = 0;
   double accident_at = accident_gap > 0 ? 0 : kUnlimited;
   double free_at = 0;
   double spent_until = 0;
@@ -50,6 +54,7 @@ struct Disk {
 
 struct Outcome {
   double bytes_per_second = 0;
+  ByPriority<double> of;
   double sync_p99 = 0;
 };
 
@@ -61,9 +66,10 @@ class Simulation {
 
   Outcome Run(double seconds, int workers, bool requests = true) {
     const double end = now_ + seconds;
-    bytes_ = 0;
+    bytes_ = {};
     syncs_.clear();
-    for (int i = 0; i < workers; ++i) Write(now_, end);
+    for (int i = 0; i < workers; ++i) Write(Priority::kJob, now_, end);
+    for (const Priority priority : others) Write(priority, now_, end);
     if (requests) Sync(now_, end);
     while (!events_.empty()) {
       const Event event = events_.top();
@@ -72,12 +78,18 @@ class Simulation {
       event.action();
     }
     std::ranges::sort(syncs_);
-    return {bytes_ / seconds, syncs_.empty() ? 0 : syncs_[syncs_.size() * 99 / 100]};
+    for (double& bytes : bytes_.each) bytes /= seconds;
+    return {std::reduce(bytes_.each.begin(), bytes_.each.end()), bytes_,
+            syncs_.empty() ? 0 : syncs_[syncs_.size() * 99 / 100]};
   }
 
-  bool operations_are_scarce() const { return policy_.operations_are_scarce(kWrite); }
+  bool operations_are_scarce() { return policy_.disk(kWrite).operations_are_scarce(); }
+  void SetBacklogs(const Backlogs& backlogs) {
+    policy_.SetBacklogs(Deadline(Span(now_)), backlogs);
+  }
 
   Disk disk;
+  std::vector<Priority> others;        // A thread of each writes too.
   double most_bytes = kTransferBytes;  // Of a transfer.
   double syncs_per_second = kSyncsPerSecond;
   double sync_bytes = kSyncBytes;
@@ -97,22 +109,29 @@ class Simulation {
   }
   void At(double time, std::function<void()> action) { events_.push({time, std::move(action)}); }
 
-  void Write(double time, double end) {
+  void Write(Priority priority, double time, double end) {
     if (std::fmod(time, kCycle) > working_share * kCycle) time = std::ceil(time / kCycle) * kCycle;
     if (time >= end) return;
     At(time, [=, this] {
-      const double size = std::min(most_bytes, static_cast<double>(policy_.transfer_bytes(kWrite)));
+      const double size =
+          std::min(most_bytes, static_cast<double>(policy_.disk(kWrite).transfer_bytes()));
       At(disk.Submit(time, size, 1), [=, this] {
         const Deadline now(Span(now_));
-        bytes_ += size;
-        waits_.disk_bytes[kWrite] += std::llround(size);
-        policy_.ChargeCore(Priority::kJob, now, {});
-        const Deadline until =
-            policy_.ChargeDisk(Priority::kJob, kWrite, now, {size, 1}, Span(now_ - time));
-        Observe();
-        Write(std::max(now_, Seconds(until.time_since_epoch()).count()) + kWorkPerTransfer, end);
+        bytes_[priority] += size;
+        waits_.capped_bytes[kWrite] += std::llround(size);
+        policy_.ChargeCore(priority, now, {});
+        Await(policy_.ChargeDisk(priority, kWrite, now, {size, 1}, Span(now_ - time)).ticket, end);
       });
     });
+  }
+
+  // As a Task does.
+  void Await(WeightedQueue::Ticket ticket, double end) {
+    Observe();
+    const Deadline now(Span(now_));
+    const double wait = Seconds(policy_.disk(kWrite).Due(now, ticket) - now).count();
+    if (wait < 1e-6) return Write(ticket.priority, now_ + kWorkPerTransfer, end);
+    if (now_ < end) At(now_ + std::min(wait, 0.02), [=, this] { Await(ticket, end); });
   }
 
   void Sync(double time, double end) {
@@ -122,9 +141,9 @@ class Simulation {
         syncs_.push_back(now_ - time);
         const int64_t micros = std::llround(1e6 * (now_ - time));
         ++waits_.log_syncs.counts[metrics::Distribution::BucketOf(micros)];
-        waits_.log_bytes += std::llround(sync_bytes);
-        waits_.disk_bytes[kWrite] += std::llround(sync_bytes);
-        if (bytes_ == 0) Observe();
+        waits_.log_bytes += std::llround(sync_bytes - kSyncBytes);
+        waits_.capped_bytes[kWrite] += std::llround(sync_bytes);
+        if (bytes_[Priority::kJob] == 0) Observe();
       });
       Sync(time + disk.Exponential(1 / syncs_per_second), end);
     });
@@ -140,7 +159,7 @@ class Simulation {
   std::priority_queue<Event> events_;
   double now_ = 1;
   double observed_ = 1;
-  double bytes_ = 0;
+  ByPriority<double> bytes_;
   std::vector<double> syncs_;
 };
 
@@ -242,6 +261,64 @@ TEST(DiskPolicy, StallsWithOtherCausesCostAJobLittle) {
     Simulation simulation({.accident_gap = gap});
     EXPECT_GT(RunJob(simulation).bytes_per_second, 0.8 * alone) << gap;
   }
+}
+
+// Such a host held a job at a tenth of its speed for minutes.
+TEST(DiskPolicy, ANoisyHostDoesNotPassForACap) {
+  for (const double length : {0.01, 0.04, 0.2}) {
+    for (const double gap : {0.5 * length, length, 3 * length}) {
+      for (const auto& [spell, calm] : {std::pair(1.0, 0.0), {0.5, 1.0}, {2.0, 2.0}, {10.0, 5.0}}) {
+        const Disk noisy{
+            .accident_gap = gap, .accident_length = length, .spell = spell, .calm = calm};
+        const double alone = Simulation(noisy).Run(130, 4, false).bytes_per_second;
+        Simulation simulation(noisy);
+        EXPECT_GT(RunJob(simulation).bytes_per_second, 0.8 * alone)
+            << length << ' ' << gap << ' ' << spell;
+      }
+    }
+  }
+}
+
+TEST(DiskPolicy, FindsACapOnANoisyHost) {
+  Simulation simulation(
+      {.cap = {.bytes = 32 * kMiB}, .beats = true, .accident_gap = 0.2, .accident_length = 0.005});
+  const Outcome outcome = RunJob(simulation);
+  EXPECT_GT(outcome.bytes_per_second, 0.8 * 32 * kMiB);
+  EXPECT_LT(outcome.sync_p99, 0.02);
+}
+
+TEST(DiskPolicy, SharesFollowBacklogsAndNotThreadsAndLeaveNothingUnused) {
+  const DiskCap cap{.bytes = 32 * kMiB};
+  Simulation simulation({.cap = cap, .beats = true}, {.disk = {cap, cap}});
+  const double all = RunJob(simulation, 20).bytes_per_second;
+  simulation.others = {Priority::kFlush, Priority::kCopy, Priority::kUpkeep};
+  for (const Backlogs backlogs : {Backlogs{},
+                                  {.flushes = 0.4},
+                                  {.compactions = 0.6},
+                                  {.flush_is_awaited = true},
+                                  {.flushes = 1, .compactions = 1}}) {
+    simulation.SetBacklogs(backlogs);
+    const Outcome outcome = simulation.Run(60, 4);
+    const ByPriority<Share> shares = SharesFor(backlogs);
+    double weights = 0;
+    for (const Share& share : shares.each) weights += share.weight;
+    for (const Priority priority : kPriorities) {
+      EXPECT_NEAR(outcome.of[priority] / all, shares[priority].weight / weights, 0.01);
+    }
+    EXPECT_LT(outcome.sync_p99, 0.003);
+  }
+  simulation.others = {Priority::kUpkeep};
+  simulation.SetBacklogs({});
+  EXPECT_NEAR(simulation.Run(60, 0).bytes_per_second / all, 1, 0.01);
+}
+
+TEST(DiskPolicy, AFlushNearAStallKeepsItsFloorWhateverTheLogTakes) {
+  const DiskCap cap{.bytes = 32 * kMiB};
+  Simulation simulation({}, {.disk = {cap, cap}});
+  simulation.sync_bytes = cap.bytes / kSyncsPerSecond;
+  simulation.others = {Priority::kFlush};
+  simulation.SetBacklogs({.flushes = 1});
+  EXPECT_GT(simulation.Run(60, 4).of[Priority::kFlush], 0.3 * cap.bytes);
 }
 
 TEST(DiskPolicy, FollowsACapThatChanges) {

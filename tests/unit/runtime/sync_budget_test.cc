@@ -23,7 +23,8 @@ class CachedDisk {
     const int windows = 10 * seconds;
     Outcome outcome;
     for (int i = 0; i < windows; ++i) {
-      const double rate = Write(wanted) / Seconds(kWindow).count();
+      const double rate = std::min(wanted, budget.limit());
+      budget.OnJobWrite(rate * Seconds(kWindow).count());
       const double sync = idle_sync_seconds / std::max(1 - rate / bandwidth, 0.02);
       syncs_.counts[metrics::Distribution::BucketOf(std::llround(1e6 * sync))] += kSyncs;
       budget.Observe(syncs_, kWindow);
@@ -40,21 +41,8 @@ class CachedDisk {
  private:
   static constexpr std::chrono::milliseconds kWindow{100};
   static constexpr int kSyncs = 100;
-  static constexpr double kTransfer = 256 << 10;
-
-  double Write(double wanted) {
-    Deadline free_at = now_;
-    now_ += kWindow;
-    double written = 0;
-    while (free_at < now_ && written < wanted * Seconds(kWindow).count()) {
-      free_at = std::max(free_at, budget.Charge(free_at, kTransfer));
-      written += kTransfer;
-    }
-    return written;
-  }
 
   metrics::Distribution syncs_;
-  Deadline now_{std::chrono::seconds(1)};
 };
 
 TEST(SyncBudget, LeavesTheLogPartOfADiskThatAJobWouldFill) {
@@ -84,17 +72,23 @@ TEST(SyncBudget, LetsAJobHaveAFastDisk) {
   EXPECT_EQ(disk.budget.rate(), kUnlimited);
 }
 
-TEST(SyncBudget, KeepsAFloorAndRecoversWhenSyncsAreSlowForAnotherReason) {
-  CachedDisk disk;
-  disk.bandwidth = 4000 * kMiB;
-  disk.Run(10, 0);
-  disk.Run(15, 200 * kMiB);
-  disk.idle_sync_seconds *= 10;
-  disk.Run(2, 200 * kMiB);
-  EXPECT_EQ(disk.budget.rate(), 32 * kMiB);
-  EXPECT_GE(disk.Run(5, 200 * kMiB).bytes_per_second, 31 * kMiB);
-  disk.Run(600, 200 * kMiB);
-  EXPECT_GE(disk.Run(10, 200 * kMiB).bytes_per_second, 199 * kMiB);
+TEST(SyncBudget, SyncsThatAreSlowForAnotherReasonCostAJobLittle) {
+  for (const double factor : {2.0, 3.0, 10.0}) {
+    for (const auto& [spell, calm] : {std::pair(60, 0), {1, 1}, {1, 4}, {3, 3}, {10, 5}}) {
+      CachedDisk disk;
+      disk.bandwidth = 4000 * kMiB;
+      disk.Run(10, 0);
+      disk.Run(15, 200 * kMiB);
+      double written = 0;
+      for (int second = 0; second < 300; ++second) {
+        disk.idle_sync_seconds = 0.0005 * (second % (spell + calm) < spell ? factor : 1);
+        const double rate = disk.Run(1, 200 * kMiB).bytes_per_second;
+        EXPECT_GE(rate, 31 * kMiB);
+        written += rate;
+      }
+      EXPECT_GT(written / 300, 0.85 * 200 * kMiB) << factor << ' ' << spell << ' ' << calm;
+    }
+  }
 }
 
 TEST(SyncBudget, ForgetsTheSlowSyncsOfABulkLoad) {

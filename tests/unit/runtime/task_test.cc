@@ -5,8 +5,6 @@
 #include <numeric>
 #include <thread>
 
-#include "runtime/policy.h"
-
 namespace underway::runtime {
 namespace {
 

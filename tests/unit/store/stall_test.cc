@@ -88,12 +88,17 @@ TEST_F(StoreTest, StepsSlowDownBeforeFullMemtablesStopThem) {
   });
   for (int i = 0; i < 3; ++i) Fill(i, 1, 5 << 20);
   std::this_thread::sleep_for(std::chrono::seconds(4));
+  EXPECT_GE(store().scheduler().backlogs().flushes, 1);
 
   const auto began = Clock::now();
   Fill(3, 1, 1 << 20);
   EXPECT_GE(Clock::now() - began, std::chrono::milliseconds(900));
+  auto barrier = std::async(std::launch::async, [&] { store().Barrier(); });
+  while (!store().scheduler().backlogs().flush_is_awaited) std::this_thread::yield();
   release.set_value();
-  store().Barrier();
+  barrier.get();
+  EXPECT_EQ(store().scheduler().backlogs().flushes, 0);
+  EXPECT_FALSE(store().scheduler().backlogs().flush_is_awaited);
   db_.reset();
 }
 
@@ -188,7 +193,7 @@ class SlowedWritesTest : public StoreTest {
     }
   }
 
-  bool UpkeepIsHurried() const { return options_.scheduler->hurried(runtime::Priority::kUpkeep); }
+  runtime::Backlogs backlogs() const { return options_.scheduler->backlogs(); }
 
   const Options options_{.directory = path()};
   Prefix target_;
@@ -226,20 +231,17 @@ TEST_F(SlowedWritesTest, AfterARestartTheyDoNotWaitForTheCompaction) {
   compactions_.reset();
 }
 
-TEST_F(SlowedWritesTest, UpkeepStaysHurriedThoughNoFlushEnds) {
-  SlowWrites();
-  std::this_thread::sleep_for(std::chrono::seconds(11));  // One call of HurryUpkeep lasts ten.
-  EXPECT_TRUE(UpkeepIsHurried());
-}
-
-TEST_F(SlowedWritesTest, AHeadStartHoldsUpkeepBackOnlyUntilAStallIsNear) {
+TEST_F(SlowedWritesTest, TheBacklogOfCompactionsFollowsLevel0) {
   compactions_.emplace();
-  while (!UpkeepIsHurried()) PileUp(1);
-  const auto head_start = options_.scheduler->GiveHeadStart();
-  EXPECT_FALSE(UpkeepIsHurried());
+  PileUp(5);
+  EXPECT_EQ(backlogs().compactions, 0);
+  while (!backlogs().IsHigh()) PileUp(1);
+  EXPECT_LT(backlogs().compactions, 1);
   PileUp(10);
-  EXPECT_TRUE(UpkeepIsHurried());
+  EXPECT_GE(backlogs().compactions, 1);
   EXPECT_FALSE(store().statistics().writes_slowed);
+  compactions_.reset();
+  while (backlogs().compactions > 0) std::this_thread::sleep_for(std::chrono::milliseconds(10));
 }
 
 // Level 0 stops writes, and no compaction has begun.

@@ -1,20 +1,25 @@
-// Divides processor time. Each priority gets what requests and the ones before it leave.
+// The queue for the cores. Background work takes what requests, the log and apply leave, and
+// divides it by its shares (backlog.h).
 //
-// Invariant: no rate falls below its floor, so all work ends. Requests can queue for reasons
-// of their own, so that takes away only a part of what they leave. No clock; not thread-safe.
+// The kernel runs the threads, and may give one less than it is allowed. So each priority has a
+// rate: what it would get of the spare cores by weighted max-min fairness, if the others wanted
+// what they use. Work with a greater weight is taken to want twice that, so that it has room to
+// grow.
+//
+// Invariant: no rate falls below its floor, so all work ends. Requests can queue for reasons of
+// their own, so that takes away only a part of what they leave. No clock; not thread-safe.
 #pragma once
 
-#include <array>
-
+#include "runtime/backlog.h"
 #include "runtime/machine.h"
-#include "runtime/priority.h"
 #include "runtime/token_bucket.h"
 
 namespace underway::runtime {
 
-class CoreBudget {
+class CoreQueue {
  public:
   void SetCeiling(const Machine& machine);
+  void SetShares(const ByPriority<Share>& shares) { shares_ = shares; }
 
   // Accounts for processor time that a thread has used. Returns when it may go on.
   Deadline Charge(Priority priority, Clock::time_point now, Seconds used);
@@ -25,12 +30,7 @@ class CoreBudget {
 
   // Then others fill the cores, and it has left the idle class. Whatever it took past its arrears
   // would come from those others, which may be members too.
-  void SetRepaying(Priority priority, bool repaying) { of(priority).repaying = repaying; }
-
-  // It has fallen behind, so its floor is higher.
-  void SetHurried(Priority priority, bool hurried) { of(priority).hurried = hurried; }
-  // While a head start lasts, so does the job's sprint. See head_start.h.
-  void SetHeadStart(bool lasts) { head_start_ = lasts; }
+  void SetRepaying(Priority priority, bool repaying) { accounts_[priority].repaying = repaying; }
   // Background work is in the idle class, on cores that are all the member's. There the kernel
   // finds the gaps between requests better than any rate does.
   void SetIdling(bool idling) { idling_ = idling; }
@@ -38,7 +38,8 @@ class CoreBudget {
   // In cores.
   double rate(Priority priority) const;
   // What it is sure to get, whatever else wants the cores.
-  double floor(Priority priority) const;
+  double floor(Priority priority) const { return shares_[priority].floor * cores_; }
+  bool is_pressing(Priority priority) const { return IsPressing(shares_, priority); }
 
  private:
   struct Account {
@@ -46,20 +47,16 @@ class CoreBudget {
     Seconds used{};  // Since ObserveUse.
     double use = 0;  // In cores, of late.
     bool repaying = false;
-    bool hurried = false;
   };
-  Account& of(Priority priority) { return accounts_[static_cast<size_t>(priority)]; }
-  bool JobMaySprint() const;
-  bool JobSprints() const;
-  double use(Priority priority) const { return accounts_[static_cast<size_t>(priority)].use; }
+
+  double FairPart(Priority priority, double spare) const;
 
   double cores_ = 1;
-  std::array<Account, 4> accounts_;
+  ByPriority<Share> shares_ = SharesFor({});
+  ByPriority<Account> accounts_;
   double requests_use_ = 0;
-  bool head_start_ = false;
   bool idling_ = false;
-  Seconds job_time_{};  // For which jobs have lately run.
-  double share_ = 1;    // Of what requests leave.
+  double tolerated_ = 1;  // The part of what requests leave that does not make them queue.
 };
 
 }  // namespace underway::runtime

@@ -1,0 +1,40 @@
+// The one rule that ranks background work, for the cores and for the disk alike.
+//
+// Somebody waits for a job or a copy, and nobody for a flush or a compaction, until those fall so
+// far behind that writes must be slowed. So their shares start far below a job's, and grow with
+// their backlog until they are far above it. The backlog then settles where upkeep keeps pace, a
+// short job runs almost alone, and a long one leaves upkeep just what it needs.
+//
+// Invariants: no floor is zero, so all work ends. A larger backlog never gives a smaller share.
+#pragma once
+
+#include "runtime/priority.h"
+
+namespace underway::runtime {
+
+// 0 if nothing is late, and 1 when writes are about to be slowed.
+struct Backlogs {
+  // Then no upkeep should be put off.
+  bool IsHigh() const { return flushes >= 0.5 || compactions >= 0.5; }
+
+  double flushes = 0;
+  double compactions = 0;
+  bool flush_is_awaited = false;  // As by a job, which lends it its share.
+};
+
+struct Share {
+  // Requests, the log and apply never wait. What they leave goes to the work that wants it, in
+  // proportion to this.
+  double weight = 1;
+  // The part of the whole resource that it gets however little they leave.
+  double floor = 0;
+};
+
+ByPriority<Share> SharesFor(const Backlogs& backlogs);
+
+// Whether that work comes before jobs.
+inline bool IsPressing(const ByPriority<Share>& shares, Priority priority) {
+  return shares[priority].weight > shares[Priority::kJob].weight;
+}
+
+}  // namespace underway::runtime
