@@ -1,8 +1,9 @@
-// `underway jobs list|watch|pause|resume|abort|limit`.
+// `underway jobs list|watch|explain|pause|resume|abort|limit`.
 #include <CLI/CLI.hpp>
 
 #include "bson/fields.h"
 #include "cli/commands.h"
+#include "cli/explanation.h"
 #include "cli/status.h"
 #include "cli/tasks.h"
 
@@ -88,6 +89,35 @@ struct Watch : SetOptions {
   int64_t id = 0;
 };
 
+struct Explain : SetOptions {
+  void AddTo(CLI::App& command) {
+    command.add_option("id", id, "The job, as `jobs list --all` numbers it")
+        ->required()
+        ->check(CLI::PositiveNumber)
+        ->default_str("");
+    SetOptions::AddTo(command);
+  }
+
+  bool Run() const {
+    Client client(Uri());
+    const client::SetJobs members = client::ListJobs(client, true, id);
+    const auto jobs = client::JobsById(members, true);
+    if (!jobs.contains(id)) Fail(Code::kNoSuchKey, "no member knows a job {}", id);
+    const std::string last = WhyLast(members, id);
+    if (last.empty()) {
+      Fail(Code::kNoSuchKey, "no member in reach has timed job {}; only builds and migrations are",
+           id);
+    }
+    bson::Builder result = Command("ok", true);
+    DescribeParts(result.Add("id", id).Add("last", last), members, id);
+    Print(result.Finish(), fmt::format("{}\n{}\n{}\n", Printable(JobTitle(jobs.at(id))),
+                                       TimeTable(members, id), last));
+    return true;
+  }
+
+  int64_t id = 0;
+};
+
 class Control : public SetOptions {
  public:
   Control(std::string action, std::string outcome)
@@ -123,6 +153,7 @@ void AddJobs(CLI::App& app) {
       AddSubcommand(app, "jobs", "See and steer index builds, migrations and large statements");
   Add<List>(jobs, "list", "Show each job's progress on each member");
   Add<Watch>(jobs, "watch", "Follow jobs to their end; fails if one aborts");
+  Add<Explain>(jobs, "explain", "Show where a job's time went on each member, beside the limit");
   Add(jobs, "pause", "Pause a job on every member", Control("pause", "is paused"));
   Add(jobs, "resume", "Resume a paused job", Control("resume", "is resumed"));
   Add(jobs, "abort", "Abort a job, and discard its work", Control("abort", "is aborted"));

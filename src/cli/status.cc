@@ -202,19 +202,24 @@ std::string JobTitle(bson::View job) {
                      bson::ToString(bson::Field(job, "ns")));
 }
 
+void DescribeParts(bson::Builder& out, const client::SetJobs& members, int64_t id) {
+  out.OpenArray("members");
+  for (const client::MemberJobs& member : members) {
+    out.PushOpen().Add("address", member.server.address).AddAll(member.Find(id));
+    if (!member.error.empty()) out.Add("unreachable", member.error);
+    out.Close();
+  }
+  out.Close();
+}
+
 void DescribeJobs(bson::Builder& out, const client::SetJobs& members, bool with_finished) {
   out.OpenArray("jobs");
   for (const auto& [id, job] : client::JobsById(members, with_finished)) {
     out.PushOpen();
     for (const char* field : {"id", "kind", "ns", "indexes"}) out.Add(field, job[field]);
     AddStrings(out, "missingVotes", MissingVotes(members, id));
-    out.OpenArray("members");
-    for (const client::MemberJobs& member : members) {
-      out.PushOpen().Add("address", member.server.address).AddAll(member.Find(id));
-      if (!member.error.empty()) out.Add("unreachable", member.error);
-      out.Close();
-    }
-    out.Close().Close();
+    DescribeParts(out, members, id);
+    out.Close();
   }
   out.Close();
 }

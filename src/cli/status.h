@@ -39,6 +39,8 @@ struct SetStatus {
   client::SetJobs jobs;
 };
 
+// Adds `members`: each one's entry for the job.
+void DescribeParts(bson::Builder& out, const client::SetJobs& members, int64_t id);
 std::string JobTitle(bson::View job);
 // Adds jobs: [{id, kind, ns, indexes, members: [{address, and that member's listJobs entry}]}].
 void DescribeJobs(bson::Builder& out, const client::SetJobs& members, bool with_finished);

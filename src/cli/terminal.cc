@@ -57,6 +57,9 @@ std::string Remarks(bson::View job) {
     if (const double left = NumberIn(job, "secondsLeft"); left > 0) {
       remarks.push_back(Duration(left) + " left");
     }
+    if (const auto activity = bson::Optional(job, "activity", bson::ToString)) {
+      remarks.push_back("mostly " + ActivityText(*activity, job));
+    }
     remarks.push_back(fmt::format("backlog {:.0f}", NumberIn(job, "backlog")));
     if (job["checkpointAgeSeconds"].IsNumber()) {
       remarks.push_back("checkpoint " + Duration(NumberIn(job, "checkpointAgeSeconds")) + " ago");
@@ -89,6 +92,15 @@ std::string Printable(std::string_view text, bool keep_newlines) {
     }
   }
   return printable;
+}
+
+std::string ActivityText(std::string_view activity, bson::View job) {
+  if (activity == "other") {
+    return NumberIn(job, "docsPerSecond") > 0 ? "held by its rate limit" : "in other waits";
+  }
+  std::string text(activity);
+  std::ranges::replace(text, '_', ' ');
+  return text;
 }
 
 std::string WithoutPassword(std::string message) {

@@ -30,6 +30,9 @@ std::string Bar(double percent);
 // "42s", "3m05s", "6h10m".
 std::string Duration(double seconds);
 
+// Such as "held by write cap", for the name of one of that job's activities.
+std::string ActivityText(std::string_view activity, bson::View job);
+
 // One member's part in a job: phase, bar, time left, backlog, checkpoint age, and what holds it up.
 Row JobRow(const client::MemberJobs& member, int64_t id);
 

@@ -175,8 +175,10 @@ bson::View MemberJobs::Find(int64_t id) const {
   return {};
 }
 
-SetJobs ListJobs(Client& client, bool with_finished) {
-  const auto command = Command("listJobs", 1).Add("all", with_finished).Finish();
+SetJobs ListJobs(Client& client, bool with_finished, std::optional<int64_t> explained) {
+  bson::Builder request = Command("listJobs", 1);
+  if (explained) request.Add("explain", *explained);
+  const auto command = request.Add("all", with_finished).Finish();
   SetJobs members;
   bool leader_hangs = false;
   for (const Server& server : client.topology()->Settled().Members()) {

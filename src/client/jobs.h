@@ -26,7 +26,8 @@ struct MemberJobs {
 };
 using SetJobs = std::vector<MemberJobs>;
 
-SetJobs ListJobs(Client& client, bool with_finished);
+// The entries of the job `explained` also say where its time has gone.
+SetJobs ListJobs(Client& client, bool with_finished, std::optional<int64_t> explained = {});
 
 // Empty for an empty job.
 std::string_view PhaseOf(bson::View job);

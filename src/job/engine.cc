@@ -13,6 +13,7 @@
 #include "apply/applier.h"
 #include "base/logging.h"
 #include "base/pool.h"
+#include "bson/fields.h"
 #include "coordinator/coordinator.h"
 #include "job/listing.h"
 #include "job/migration/step_aside.h"
@@ -124,6 +125,12 @@ class Engine::Parts {
     driver_.join();
     runner_.Stop();
     EndWaits();
+  }
+
+  bson::Document Explain(bson::View listed) const {
+    bson::Builder out;
+    runner_.TimeSpent(bson::ToInteger(bson::Field(listed, "id"))).AddTo(out.AddAll(listed));
+    return out.Finish();
   }
 
   std::vector<bson::Document> List(bool all) {
@@ -518,6 +525,7 @@ Engine::~Engine() = default;
 void Engine::Start() { parts_->Start(); }
 void Engine::Stop() { parts_->Stop(); }
 std::vector<bson::Document> Engine::List(bool all) const { return parts_->List(all); }
+bson::Document Engine::Explain(bson::View listed) const { return parts_->Explain(listed); }
 std::set<MemberId> Engine::Enforcers(const catalog::Catalog& catalog, catalog::JobId build) const {
   return parts_->Enforcers(catalog, build);
 }

@@ -49,6 +49,8 @@ class Engine {
 
   // The `jobs` of listJobs: this member's unfinished jobs, and with `all` the ended ones too.
   std::vector<bson::Document> List(bool all) const;
+  // An item of that list, with where its time has gone.
+  bson::Document Explain(bson::View listed) const;
 
   // Succeeds once the job is committed and its result is ready on this member. Fails with the
   // job's own error if it aborts (kDuplicateKey lists the offenders), and with

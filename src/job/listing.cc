@@ -1,16 +1,12 @@
 #include "job/listing.h"
 
 #include <algorithm>
-#include <array>
 #include <map>
 
 #include "bson/builder.h"
 
 namespace underway::job {
 namespace {
-
-constexpr std::array<std::string_view, 6> kPhaseNames = {"queued", "scan",    "merge",
-                                                         "drain",  "verdict", "verify"};
 
 // The catalog forgets old jobs, which a slow or new member may still have to do.
 std::map<catalog::JobId, catalog::Job> KnownJobs(const store::Snapshot& snapshot) {
@@ -169,6 +165,9 @@ std::vector<bson::Document> ListJobs(const store::Snapshot& snapshot, const Runn
     std::string note = local.note;
     if (note.empty() && complete) note = HeldByPauses(snapshot.catalog(), job, lacking);
     if (!note.empty()) out.Add("note", note);
+    if (const auto activity = local.reading.activity; activity && (!complete || local.judging)) {
+      out.Add("activity", runtime::kActivityNames.at(static_cast<size_t>(*activity)));
+    }
     AddOutcome(out, job, voters);
     listed.push_back(out.Finish());
   }

@@ -12,11 +12,9 @@
 
 #include "base/types.h"
 #include "catalog/catalog.h"
+#include "job/timesheet.h"
 
 namespace underway::job {
-
-// A checkpoint stores the number.
-enum class Phase : uint8_t { kQueued, kScan, kMerge, kDrain, kVerdict, kVerify };
 
 // Of a job that is complete here, and awaits its verdict or its votes.
 inline constexpr double kCompletePercent = 98;
@@ -68,7 +66,8 @@ struct Reading {
   HighWater high;
   std::optional<double> seconds_left;
   std::optional<double> checkpoint_age_seconds;
-  bool stands_still = false;  // No count has moved for some seconds.
+  bool stands_still = false;                  // No count has moved for some seconds.
+  std::optional<runtime::Activity> activity;  // See Stopwatch::MainActivity.
 };
 
 // Thread-safe.
@@ -76,9 +75,11 @@ class Progress {
  public:
   // `earlier` is what the job had shown before this process began, if anything.
   // `keep` writes the high-water marks where they outlast the process.
+  // `machine` reads the meters but for the time and the job's usage.
   explicit Progress(
-      const HighWater& earlier = {}, std::function<void()> keep = [] {})
-      : keep_(std::move(keep)), high_(earlier) {}
+      const HighWater& earlier = {}, std::function<void()> keep = [] {},
+      const Timesheet& spent = {}, std::function<Meters()> machine = [] { return Meters(); })
+      : keep_(std::move(keep)), machine_(std::move(machine)), high_(earlier), stopwatch_(spent) {}
 
   // Goes back to a checkpoint, or to the start. The work past it counts as redone.
   void Rewind(Phase phase, const Tally& tally);
@@ -99,7 +100,13 @@ class Progress {
   // Before the step that completes the job: a listing may show it at once, and a crash undo it.
   void Complete();
 
+  // Also brings the timesheet up to date. Returns whether that has changed.
+  bool SetOccupation(Occupation occupation);
+  // The job's threads add to it.
+  runtime::Account& account() { return account_; }
+
   Reading Read() const;
+  Timesheet timesheet() const;
   // Scales a later phase's charge to the rate limit, so that it takes no longer than the scan,
   // however many `documents` inserts have brought it.
   double ScanShare(uint64_t documents) const;
@@ -107,9 +114,12 @@ class Progress {
  private:
   void RestartPace();
   void Raise();
+  void Book(Occupation next);
 
   const std::function<void()> keep_;
-  mutable std::mutex mutex_;
+  const std::function<Meters()> machine_;
+  runtime::Account account_;
+  mutable std::mutex mutex_;  // Guards all that follows.
   Phase phase_ = Phase::kQueued;
   Tally tally_;
   HighWater high_;
@@ -118,12 +128,16 @@ class Progress {
   Clock::time_point moved_at_ = Clock::now();
   double paced_from_percent_ = 0;
   std::optional<Clock::time_point> checkpointed_;
+  Stopwatch stopwatch_;
 };
 
 // The file is never synced. One that is missing, damaged or of another version reads as empty, and
 // a failure to write it is ignored.
 using HighWaters = std::map<catalog::JobId, HighWater>;
+using Timesheets = std::map<catalog::JobId, Timesheet>;
 HighWaters ReadHighWaters(const std::filesystem::path& path);
-void WriteHighWaters(const std::filesystem::path& path, const HighWaters& marks);
+Timesheets ReadTimesheets(const std::filesystem::path& path);
+void WriteHighWaters(const std::filesystem::path& path, const HighWaters& marks,
+                     const Timesheets& sheets = {});
 
 }  // namespace underway::job

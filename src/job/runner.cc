@@ -1,6 +1,7 @@
 #include "job/runner.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <utility>
@@ -11,6 +12,7 @@
 #include "job/checkpoint.h"
 #include "job/dry_run.h"
 #include "job/migration/replay.h"
+#include "runtime/core_times.h"
 #include "runtime/disk_ledger.h"
 #include "store/indexes/finished_indexes.h"
 
@@ -43,6 +45,21 @@ uint64_t LeasableBytes(const Options& options) {
   return options.memory_bytes - std::min(kAllocatorBytes, options.memory_bytes * 3 / 4);
 }
 
+Meters ReadMeters(const runtime::Scheduler& scheduler) {
+  // The kernel counts in hundredths of a second, and a plan may ask for each of many jobs.
+  thread_local Clock::time_point read_at;
+  thread_local Seconds idle;
+  if (const Clock::time_point now = Clock::now(); now - read_at >= milliseconds(10)) {
+    cpu_set_t cores{};
+    sched_getaffinity(getpid(), sizeof cores, &cores);
+    idle = runtime::CoreTimes::Of(cores).idle;
+    read_at = now;
+  }
+  return {
+      .idle = idle,
+      .disk_rates = {scheduler.disk_rate(runtime::kRead), scheduler.disk_rate(runtime::kWrite)}};
+}
+
 bool Builds(const Work& work) {
   return work.kind == Work::Kind::kBuild || work.kind == Work::Kind::kMigrate;
 }
@@ -58,7 +75,8 @@ Runner::Runner(store::Store& store, Options options, Hooks hooks)
       options_(std::move(options)),
       hooks_(std::move(hooks)),
       memory_(LeasableBytes(options_)),
-      high_waters_(ReadHighWaters(options_.progress_file)) {}
+      high_waters_(ReadHighWaters(options_.progress_file)),
+      timesheets_(ReadTimesheets(options_.progress_file)) {}
 
 Runner::~Runner() { Stop(); }
 
@@ -164,14 +182,21 @@ LocalState Runner::State(catalog::JobId job) const {
   return state;
 }
 
+Timesheet Runner::TimeSpent(catalog::JobId job) const {
+  const std::lock_guard lock(mutex_);
+  const auto sheet = timesheets_.find(job);
+  return sheet == timesheets_.end() ? Timesheet() : sheet->second;
+}
+
 void Runner::KeepProgress() {
   const std::lock_guard file(progress_file_);
   std::unique_lock lock(mutex_);
   HighWaters marks = high_waters_;
   for (const auto& [job, progress] : progress_) marks[job] = progress->Read().high;
-  if (marks == high_waters_) return;
+  if (!std::exchange(timesheets_changed_, false) && marks == high_waters_) return;
+  const Timesheets sheets = timesheets_;
   lock.unlock();
-  if (!options_.progress_file.empty()) WriteHighWaters(options_.progress_file, marks);
+  if (!options_.progress_file.empty()) WriteHighWaters(options_.progress_file, marks, sheets);
   lock.lock();
   high_waters_ = std::move(marks);
 }
@@ -262,6 +287,7 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     plan_ = std::move(plan);
     TrackProgress(*snapshot);
     Follow(*snapshot);
+    TrackTime(*snapshot);
     planned_wakes_ = wakes;
     changed_.notify_all();
   } catch (const Error& error) {
@@ -306,6 +332,7 @@ void Runner::TrackProgress(const store::Snapshot& snapshot) {
   };
   std::erase_if(progress_, forgotten);
   std::erase_if(high_waters_, forgotten);
+  std::erase_if(timesheets_, forgotten);
   for (const auto& [job, unfinished] : plan_.unfinished) {
     if (progress_.contains(job)) continue;
     const std::shared_ptr<Progress> progress = ProgressOf(job);
@@ -330,11 +357,33 @@ void Runner::TrackProgress(const store::Snapshot& snapshot) {
   }
 }
 
+void Runner::TrackTime(const store::Snapshot& snapshot) {
+  std::map<catalog::JobId, Occupation> busy;
+  for (const auto& [record, task] : tasks_) {
+    if (task.ended || task.settled) continue;
+    const bool waits = task.verified && !task.switching;
+    busy[task.work.job] = waits ? Occupation::kWaitingForOthers : Occupation::kWorking;
+  }
+  for (const auto& [id, progress] : progress_) {
+    const catalog::Job* job = snapshot.catalog().FindJob(id);
+    const Occupation occupation = busy.contains(id)                  ? busy[id]
+                                  : plan_.unfinished.contains(id)    ? Occupation::kStopped
+                                  : job != nullptr && job->running() ? Occupation::kWaitingForOthers
+                                                                     : Occupation::kNothing;
+    if (!progress->SetOccupation(occupation)) continue;
+    timesheets_[id] = progress->timesheet();
+    timesheets_changed_ = true;
+  }
+}
+
 std::shared_ptr<Progress> Runner::ProgressOf(catalog::JobId job) {
   if (job == 0) return std::make_shared<Progress>();
   std::shared_ptr<Progress>& progress = progress_[job];
-  if (!progress)
-    progress = std::make_shared<Progress>(high_waters_[job], [this] { KeepProgress(); });
+  if (!progress) {
+    progress = std::make_shared<Progress>(
+        high_waters_[job], [this] { KeepProgress(); }, timesheets_[job],
+        [&scheduler = store_.scheduler()] { return ReadMeters(scheduler); });
+  }
   return progress;
 }
 
@@ -385,6 +434,7 @@ void Runner::Follow(const store::Snapshot& snapshot) {
     if (!added) continue;
     task.work = work;
     task.progress = ProgressOf(work.job);
+    task.progress->SetOccupation(Occupation::kWorking);
     task.thread = std::thread([this, &task] { Execute(task); });
   }
 }

@@ -61,6 +61,8 @@ class Runner {
 
   // Its high-water marks are those of the progress file, so they do not step back after a crash.
   LocalState State(catalog::JobId job) const;
+  // At most half a second old.
+  Timesheet TimeSpent(catalog::JobId job) const;
   // Whether a migration lacks the room to end beside its old copy.
   bool WantsAside() const;
   // Whether the last Wake has been acted on, and nothing is running or due to be tried again.
@@ -96,6 +98,7 @@ class Runner {
   void DropComparisons(const store::Snapshot& snapshot, const Plan& plan,
                        const std::vector<Work>& wanted);
   void TrackProgress(const store::Snapshot& snapshot);
+  void TrackTime(const store::Snapshot& snapshot);
   void HoldIfDeadly(const Work& work);
   void Follow(const store::Snapshot& snapshot);
   std::shared_ptr<Progress> ProgressOf(catalog::JobId job);
@@ -129,6 +132,8 @@ class Runner {
   std::map<catalog::JobId, std::optional<Verdict>> verdicts_;  // The wanted ones.
   std::map<catalog::JobId, std::shared_ptr<Progress>> progress_;
   HighWaters high_waters_;  // As last written.
+  Timesheets timesheets_;
+  bool timesheets_changed_ = false;  // Since they were written.
 };
 
 }  // namespace underway::job

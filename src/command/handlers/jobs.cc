@@ -3,6 +3,7 @@
 #include "command/handlers/formats.h"
 #include "command/handlers/writes.h"
 #include "command/service.h"
+#include "job/engine.h"
 #include "member/member.h"
 #include "store/snapshot.h"
 #include "write/archive_mark.h"
@@ -111,9 +112,13 @@ struct Listing {
   std::optional<int64_t> archive_age;
 };
 
-Listing ReadListing(member::Member& member, bool all) {
+Listing ReadListing(member::Member& member, bool all, std::optional<int64_t> explained) {
   const auto snapshot = member.store().Current();
-  return {member.ListJobs(all), write::HeldCollections(*snapshot),
+  std::vector<bson::Document> jobs = member.ListJobs(all);
+  for (bson::Document& job : jobs) {
+    if (ToInteger(Field(job, "id")) == explained) job = member.jobs().Explain(job);
+  }
+  return {std::move(jobs), write::HeldCollections(*snapshot),
           write::ArchiveAge(*snapshot, member.replica().clock().NowMillis())};
 }
 
@@ -152,8 +157,11 @@ void AddListing(Call& call, Listing listing) {
 void ListJobs(Call& call) {
   const bool all = call.arguments().Flag("all");
   if (all) AddOpenRequests(call);
+  const std::optional<int64_t> explained = call.arguments().Count("explain");
   ReadRecords(
-      call, [&member = call.member(), all] { return ReadListing(member, all); }, AddListing);
+      call,
+      [&member = call.member(), all, explained] { return ReadListing(member, all, explained); },
+      AddListing);
 }
 
 catalog::Change ParseAction(const Arguments& arguments, catalog::JobId id) {
@@ -226,7 +234,7 @@ void SetDefaultFormat(Call& call) {
 
 std::vector<Command> JobCommands() {
   return {
-      {"listJobs", ListJobs, Kind::kLocal, Need::kLogin, {"all"}, "", kOnAdmin},
+      {"listJobs", ListJobs, Kind::kLocal, Need::kLogin, {"all", "explain"}, "", kOnAdmin},
       {"controlJob",
        ControlJob,
        Kind::kChange,

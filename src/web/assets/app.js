@@ -9,7 +9,7 @@
  *   docsReturned: number, plans: string[], suggestedIndexes: object[]}} Shape
  * @typedef {{address: string, phase?: string, percent?: number, secondsLeft?: number,
  *   backlog?: number, checkpointAgeSeconds?: number, paused?: boolean, note?: string,
- *   unreachable?: string, resumes?: number}} Progress
+ *   unreachable?: string, resumes?: number, activity?: string}} Progress
  * @typedef {{id: number, kind: string, ns: string, indexes?: string[], members: Progress[],
  *   missingVotes?: string[]}} Job
  * @typedef {{age: number, read?: number, write?: number}} Sample Seconds ago, and p99 in ms.
@@ -149,6 +149,12 @@ function summary(set) {
   ];
 }
 
+/** @param {Progress} member */
+function activityOf({ activity }) {
+  if (!activity) return "";
+  return activity === "other" ? "mostly in other waits" : `mostly ${activity.replaceAll("_", " ")}`;
+}
+
 /** @param {Job} job */
 function jobDetail(job) {
   const missing = job.missingVotes ?? [];
@@ -161,7 +167,7 @@ function jobDetail(job) {
     duration(member.checkpointAgeSeconds),
     count(member.resumes),
     missing.includes(member.address) ? "not yet" : "",
-    member.unreachable ? "unreachable" : (member.note ?? ""),
+    member.unreachable ? "unreachable" : (member.note ?? activityOf(member)),
   ]);
   const headings = [
     "Member",
