@@ -30,6 +30,17 @@ A first plan also deleted the readings from before a fall. But `MayBeLate` needs
 **The price.** A date needs a majority within reach. It is late while that majority needs a fast clock, and expiry is late while it needs a slow one. The readings are the same in both cases, so no rule ends KB748: release 0.6.1
 went on beside a slow clock only by trusting dead members. KB1822 is in the stamps, and so is untouched. It needs hysteresis at two edges, in `Bounded` and in `MayBeLate`.
 
+**The cost** is about 0.3 ms a request. These are medians of 500 requests from one client, with five members on three cores of a busy machine. The releases took turns three times, and the first turn was lost to noise from the disk.
+
+| Milliseconds | 0.6.1 | With rounds |
+|---|--:|--:|
+| An update with `$inc` | 2.46, 2.00 | 2.42, 2.20 |
+| The same with `$currentDate` | 2.33, 2.01 | 2.65, 2.52 |
+| A leader read | 0.51, 0.53 | 0.51, 0.53 |
+| One with `$$NOW` | 0.35, 0.38 | 0.65, 0.65 |
+
+Throughput with many clients was not measured. A write whose validator has `$$NOW` holds a pool's thread for its round.
+
 **During the upgrade** a date cannot wait for answers that members of 0.6.1 never give. Until a majority can answer, it is the later of the member's own clock and the gossiped median, and nothing expires.
 
 **The simulator** passed 30,000 seeds. To see that it can fail, five errors were planted, and each ran 500 seeds.

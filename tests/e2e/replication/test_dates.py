@@ -21,8 +21,10 @@ def seconds(date):
     return date.replace(tzinfo=datetime.UTC).timestamp()
 
 
-def metric(port, name):
-    return int(re.search(rf"^underway_{name} (\d+)", get(port, "/metrics")[1], re.M)[1])
+def metric(members, name):
+    """Its sum over those that run, whichever leads."""
+    pages = (get(members.http[member.index], "/metrics")[1] for member in members.running())
+    return sum(int(re.search(rf"^underway_{name} (\d+)", page, re.M)[1]) for page in pages)
 
 
 @pytest.fixture
@@ -97,7 +99,7 @@ def test_a_dead_members_fast_clock_expires_nothing_and_moves_no_cluster_time(mem
     dead.kill()
     time.sleep(3)  # It has gone silent.
     shift_clock(leader, DAY)
-    wait_until(lambda: metric(members.http[0], "expiry_delay_seconds") > DAY / 2, "a pass")
+    wait_until(lambda: metric(members, "expiry_delay_seconds") > DAY / 2, "a pass")
     drafts.insert_one({"_id": "old", "saved": datetime.datetime(2020, 1, 1)})
     wait_until(lambda: drafts.find_one("old") is None, "the old draft to expire")
     assert drafts.count_documents({}) == 1
@@ -111,9 +113,9 @@ def test_only_what_needs_a_date_asks_for_the_time(members):
     join = [{"$lookup": {"from": "dated", "pipeline": [], "as": "dates"}}]
 
     def rounds(work):
-        before = metric(members.http[0], "clock_rounds_total")
+        before = metric(members, "clock_rounds_total")
         work()
-        return metric(members.http[0], "clock_rounds_total") - before
+        return metric(members, "clock_rounds_total") - before
 
     assert rounds(lambda: shop.drafts.insert_one({"text": "$$NOW"})) == 0
     assert rounds(lambda: shop.drafts.update_many({}, {"$inc": {"n": 1}})) == 0
@@ -147,7 +149,7 @@ def test_each_batch_of_a_job_asks_anew_and_its_now_stays(members):
     rows = load(members.client.shop.rows)
     step = {"q": {}, "u": SAVE, "multi": True}
     assert rows.database.command("update", "rows", updates=[step], **AS_JOB)["n"] == ROWS
-    assert metric(members.http[0], "clock_rounds_total") >= ROWS / 512
+    assert metric(members, "clock_rounds_total") >= ROWS / 512
     began = time.time()
     rows.update_many({}, [{"$set": {"saved": "$$NOW"}}], **AS_JOB)
     (saved,) = rows.distinct("saved")
