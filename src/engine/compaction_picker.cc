@@ -16,6 +16,7 @@ constexpr uint64_t kRanges = 256;
 // Of the last level: what may wait above it. More saves rewrites, and is used if the disk has room.
 constexpr double kLeastWaitingShare = 0.1;
 constexpr double kMostWaitingShare = 0.25;
+constexpr double kMostHeldShare = 1;
 constexpr double kPeakOverMean = 2;  // Of what waits above one range.
 constexpr double kShareOfFreeDisk = 0.25;
 // Up to this many times its own size, level 0 is merged with all that lies beneath.
@@ -97,7 +98,7 @@ class Picker {
   }
 
  private:
-  bool Level0IsDue() const { return levels_[0].size() >= CompactionLimits::kLevel0Tables; }
+  bool Level0IsDue() const { return levels_[0].size() >= limits_.level0_tables(); }
 
   // A tombstone counts as the document that it frees.
   double Weight(const Merge& merge) const {
@@ -162,7 +163,7 @@ class Picker {
     Merge merge = Gather(newest, 0);
     merge.Add(merge.Overlapping(levels_[last_]));
     const auto older = static_cast<double>(merge.bytes - newest.bytes);
-    if (older > kWholeMergeRatio * Weight(newest) || !Fits(merge.bytes)) {
+    if (limits_.held || older > kWholeMergeRatio * Weight(newest) || !Fits(merge.bytes)) {
       merge = Piles(newest, older) ? Merge(Unpiled()) : Sink(newest, 0);
     }
     return merge.busy ? std::nullopt : std::optional(merge);
@@ -259,8 +260,8 @@ class Picker {
   const int last_ = static_cast<int>(levels_.size()) - 1;
   const double stored_ = static_cast<double>(BytesOf(levels_[last_]));
   const double spare_ = kShareOfFreeDisk * static_cast<double>(limits_.free_bytes);
-  const double allowed_ =
-      std::clamp(spare_, kLeastWaitingShare* stored_, kMostWaitingShare* stored_);
+  const double allowed_ = std::clamp(spare_, kLeastWaitingShare* stored_,
+                                     (limits_.held ? kMostHeldShare : kMostWaitingShare) * stored_);
   const uint64_t table_bytes_ =
       std::max(limits_.least_table_bytes, static_cast<uint64_t>(stored_) / kRanges);
   const uint64_t batch_bytes_ = 8 * limits_.least_table_bytes;
@@ -275,7 +276,9 @@ std::optional<CompactionPlan> PickCompaction(const Levels& levels, const Compact
 }
 
 uint64_t CompactionDebt(const Levels& levels, const CompactionLimits& limits) {
-  return Picker(levels, limits).Debt();
+  CompactionLimits usual = limits;
+  usual.held = false;
+  return Picker(levels, usual).Debt();
 }
 
 }  // namespace underway::engine

@@ -7,6 +7,10 @@
 //
 // A large family needs a higher stack than there are levels, so level 0 holds its top: a few piles,
 // each merged from several flushes.
+//
+// While a job needs the disk, compactions are held: more gathers in level 0, and sinks into the
+// stack without joining the last level. That may grow until it equals the last level, or takes its
+// share of the free disk. So a hold can last for any time, and costs a few rewrites of each flush.
 #pragma once
 
 #include <cstdint>
@@ -44,14 +48,18 @@ struct CompactionPlan {
 
 struct CompactionLimits {
   static constexpr size_t kLevel0Tables = 12;
+  static constexpr size_t kHeldLevel0Tables = 20;
+
+  size_t level0_tables() const { return held ? kHeldLevel0Tables : kLevel0Tables; }
 
   uint64_t least_table_bytes = 64 << 20;
   uint64_t free_bytes = UINT64_MAX;  // Of the disk.
+  bool held = false;
 };
 
 std::optional<CompactionPlan> PickCompaction(const Levels& levels, const CompactionLimits& limits);
 
-// Roughly what must be rewritten before PickCompaction finds nothing.
+// Roughly what must be rewritten before PickCompaction finds nothing, even without a hold.
 uint64_t CompactionDebt(const Levels& levels, const CompactionLimits& limits);
 
 }  // namespace underway::engine

@@ -9,7 +9,7 @@
 namespace underway::engine {
 namespace {
 
-constexpr size_t kBehindAtTables = CompactionLimits::kLevel0Tables + 2;  // In level 0.
+constexpr size_t kBehindByTables = 2;  // In level 0.
 
 }  // namespace
 
@@ -41,7 +41,7 @@ bool Compactor::CompactOnce() {
   const CompactionLimits limits = hooks_.limits();
   debt_bytes_ = CompactionDebt(levels, limits);
   const auto waiting = std::ranges::count(levels[0], false, &ListedTable::busy);
-  const bool behind = static_cast<size_t>(waiting) >= kBehindAtTables;
+  const bool behind = static_cast<size_t>(waiting) >= limits.level0_tables() + kBehindByTables;
   awaits_level0_ = due && std::cmp_less(waiting, levels[0].size()) && !levels[0].back().busy;
   if (!claimed_.empty() && !behind) return false;
   const std::optional<CompactionPlan> plan = PickCompaction(levels, limits);
@@ -85,7 +85,7 @@ bool Compactor::Run(const CompactionPlan& plan, int threads) {
     db_.SuggestCompactRange(family_, &first, &last).PermitUncheckedError();
     return false;
   }
-  if (!hooks_.begin(plan.bytes)) return false;
+  if (!hooks_.begin()) return false;
   std::optional<runtime::Task> task;  // What writes level 0 is otherwise as urgent as a flush.
   if (plan.level == 0 && hooks_.scheduler)
     task.emplace(*hooks_.scheduler, runtime::Priority::kUpkeep);

@@ -21,9 +21,8 @@ class Compactor {
  public:
   struct Hooks {
     std::function<CompactionLimits()> limits;
-    // Before each compaction, with its bytes. It may wait, and false calls it off.
-    std::function<bool(uint64_t)> begin = [](uint64_t) { return true; };
-    std::function<void()> end = [] {};  // After it. RocksDB tells no listener.
+    std::function<bool()> begin = [] { return true; };  // False calls a compaction off.
+    std::function<void()> end = [] {};                  // After it. RocksDB tells no listener.
     runtime::Scheduler* scheduler = nullptr;
   };
 

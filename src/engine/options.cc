@@ -158,7 +158,7 @@ rocksdb::ColumnFamilyOptions FamilyOptions(const FamilyTraits& traits,
   // tables. With larger ones at each level, 1.5 TB takes about 4,000 instead of 24,000.
   options.target_file_size_multiplier = 2;
   options.level0_file_num_compaction_trigger = 6;  // Room for SmallTables to work.
-  if (traits.scattered_updates) {
+  if (traits.own_compactions) {
     options.merge_operator = std::make_shared<OverlayOperator>();
     // A Compactor goes first. RocksDB finds no level too large, and level 0 only near a stall.
     options.level0_file_num_compaction_trigger = kSlowedAtTables - 4;

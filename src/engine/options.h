@@ -17,7 +17,8 @@ struct FamilyTraits {
   size_t block_bytes;
   bool point_reads = false;        // Its tables get Bloom filters.
   bool whole_filters = false;      // Those are not partitioned, while the cache can keep them all.
-  bool scattered_updates = false;  // Large values are overwritten all over. It needs a Compactor.
+  bool scattered_updates = false;  // Large values are overwritten all over.
+  bool own_compactions = false;    // A Compactor chooses them.
   bool own_lookups = false;        // A FamilyLookup reads its filters, and RocksDB does not.
 };
 

@@ -1,4 +1,4 @@
-// Keeps large compactions waiting while a job needs the disk. Thread-safe.
+// Keeps RocksDB's own large compactions waiting while a job needs the disk. Thread-safe.
 //
 // A job's barriers can bring on a compaction that light traffic would not need for hours. It would
 // take the job's share of the disk, and a migration would then drop its result.

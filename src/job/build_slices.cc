@@ -13,6 +13,16 @@ namespace {
 // Each slice costs a flush, and its workers end unevenly. So they grow until one takes this long.
 constexpr std::chrono::milliseconds kLeastSliceTime{1500};
 constexpr size_t kMostSlices = 10;
+// On a limited disk the flush takes seconds, in which nothing is merged.
+constexpr double kLimitedSliceSeconds = 60;
+constexpr size_t kLeastSlices = 3;
+
+size_t SliceCount(const Environment& env, const store::CollectionView& collection) {
+  const double rate = env.store.scheduler().disk_rate(runtime::kWrite);
+  if (rate == runtime::kUnlimited) return kMostSlices;
+  const double seconds = static_cast<double>(collection.bytes()) / rate;
+  return std::clamp(static_cast<size_t>(seconds / kLimitedSliceSeconds), kLeastSlices, kMostSlices);
+}
 
 }  // namespace
 
@@ -54,8 +64,9 @@ void Builder::NextSlice() {
   const bool quick = now - std::exchange(slice_began_, now) <
                      std::min(kLeastSliceTime, env_.options.checkpoint_interval);
   const std::vector<std::string>& cuts = pass_->cuts();
-  slice_pieces_ = std::max(
-      {env_.Threads(), cuts.size() / kMostSlices, quick ? 2 * slice_pieces_ : slice_pieces_});
+  const size_t slices = SliceCount(env_, FindCollection(*store_.Current(), work_.collection));
+  slice_pieces_ =
+      std::max({env_.Threads(), cuts.size() / slices, quick ? 2 * slice_pieces_ : slice_pieces_});
   const size_t last = std::ranges::upper_bound(cuts, state_.merge_left.ranges().front().begin) -
                       cuts.begin() + slice_pieces_ - 1;
   const std::string end = last < cuts.size() ? cuts[last] : AllSlots().end;

@@ -31,6 +31,9 @@ class DiskSpeed {
     const double seconds = std::chrono::duration<double>(now - began_).count();
     recent_bytes_ = kKeptPerRound * recent_bytes_ + static_cast<double>(bytes_);
     recent_seconds_ = kKeptPerRound * recent_seconds_ + seconds;
+    if (recent_seconds_ >= kLeastSeconds) {
+      best_pace_ = std::max(best_pace_, recent_bytes_ / recent_seconds_);
+    }
     const double busy = static_cast<double>(bytes_) / (seconds * kLeastBytesPerWorkerSecond + 1);
     workers_ = std::max(kLeastWorkers, static_cast<size_t>(busy));
   }
@@ -38,10 +41,11 @@ class DiskSpeed {
   std::optional<size_t> workers() const { return workers_; }
 
   // The most runs that a merge should read on a slow disk. Each of its workers reads a block of
-  // every run before it yields anything, and no checkpoint can save that work.
+  // every run before it yields anything, and no checkpoint can save that work. It follows the
+  // best pace so far, since a third pass is the last thing that a starved job needs.
   std::optional<size_t> most_runs() const {
-    if (workers_ != kLeastWorkers || recent_seconds_ < kLeastSeconds) return std::nullopt;
-    const double bytes = kOpeningSeconds * recent_bytes_ / recent_seconds_;
+    if (workers_ != kLeastWorkers || best_pace_ == 0) return std::nullopt;
+    const double bytes = kOpeningSeconds * best_pace_;
     return std::max(kLeastRuns, static_cast<size_t>(bytes) / (kLeastWorkers * sort::kBlockBytes));
   }
 
@@ -54,7 +58,7 @@ class DiskSpeed {
   // One round says little, since it may have gone on opening runs.
   static constexpr double kKeptPerRound = 0.95;
   static constexpr double kLeastSeconds = 10;
-  static constexpr double kOpeningSeconds = 2;
+  static constexpr double kOpeningSeconds = 5;
   static constexpr size_t kLeastRuns = 32;  // With fewer, each entry is rewritten too often.
 
   std::atomic<uint64_t> bytes_ = 0;
@@ -62,6 +66,7 @@ class DiskSpeed {
   std::optional<size_t> workers_;
   double recent_bytes_ = 0;
   double recent_seconds_ = 0;
+  double best_pace_ = 0;  // In bytes a second.
 };
 
 }  // namespace underway::job

@@ -30,6 +30,8 @@ constexpr uint64_t kLeastBlocksPerRunAndPiece = 4;
 constexpr uint64_t kLeastRoundBytes = 1 << 20;
 // Opening more than this on every worker at once could take a slow disk many rounds.
 constexpr size_t kFewRuns = 64;
+// Each waits for its own reads, writes and syncs, so fewer leave a limited disk idle.
+constexpr size_t kLimitedWorkers = 4;
 constexpr uint64_t kBytesPerYield = 8 << 10;
 constexpr size_t kReferencesPerFetch = 8;
 constexpr size_t kBytesPerRandomRead = 64 << 10;  // So a round ends in time on a slow disk too.
@@ -325,11 +327,16 @@ RoundLimits MergePass::LimitsFor(std::span<const Run> runs, uint64_t write_bytes
     workers = std::min(workers, std::max<size_t>(DiskSpeed::kLeastWorkers,
                                                  (cuts_.size() + 1) / kRoundsToFreeRuns));
   }
+  const uint64_t writable = env_.WritableBytes();
+  if (env_.store.scheduler().disk_rate(runtime::kWrite) != runtime::kUnlimited &&
+      writable >= FileBytes(runs) * kLimitedWorkers / (cuts_.size() + 1) && !env_.in_place) {
+    workers = std::max(workers, kLimitedWorkers);
+  }
   return {.least_worker_bytes = least,
           .most_worker_bytes = std::max(least, kMostWorkerBytes),
           .held_bytes = buffers_.Shed() + HeldBytes(runs),
           .most_workers = workers,
-          .write_bytes = std::min(write_bytes, env_.WritableBytes())};
+          .write_bytes = std::min(write_bytes, writable)};
 }
 
 std::unique_ptr<Merger> MergePass::Open(std::span<const Run> runs, const Range& piece) {

@@ -24,7 +24,12 @@ double FirstRoundShare(const Environment& env, const store::CollectionView& coll
                           : count * kBuildSecondsPerDocument;
   const double round = std::chrono::duration<double>(env.options.checkpoint_interval).count() *
                        static_cast<double>(env.Threads());
-  return work == 0 ? 1 : round / work;
+  if (work == 0) return 1;
+  if (!migration) return round / work;
+  // Its runs take about a third of the documents' bytes.
+  const double written = 3 * runtime::Seconds(env.options.checkpoint_interval).count() *
+                         env.store.scheduler().disk_rate(runtime::kWrite);
+  return std::min(round / work, written / static_cast<double>(collection.bytes()));
 }
 
 Mark Stages::First(const Environment& env, const store::CollectionView& collection,

@@ -25,6 +25,7 @@ constexpr engine::FamilyTraits kOfDocuments{.block_bytes = 4096,
                                             .point_reads = true,
                                             .whole_filters = true,
                                             .scattered_updates = true,
+                                            .own_compactions = true,
                                             .own_lookups = true};
 constexpr std::array<NamedFamily, kFamilyCount> kFamilies = {{
     {"default", {.block_bytes = 4096}},
@@ -33,7 +34,7 @@ constexpr std::array<NamedFamily, kFamilyCount> kFamilies = {{
     {"clustered", kOfDocuments},
     {"ids", {.block_bytes = 4096, .point_reads = true, .own_lookups = true}},
     {"indexes", {.block_bytes = 4096}},
-    {"side", {.block_bytes = 16384}},
+    {"side", {.block_bytes = 16384, .own_compactions = true}},
 }};
 
 // Five members fit on one machine, and the kernel caches compressed blocks in what they leave.
@@ -57,6 +58,10 @@ const char* FamilyName(Family family) { return kFamilies[static_cast<size_t>(fam
 
 bool HasOwnLookups(Family family) {
   return kFamilies[static_cast<size_t>(family)].traits.own_lookups;
+}
+
+bool HasOwnCompactions(Family family) {
+  return kFamilies[static_cast<size_t>(family)].traits.own_compactions;
 }
 
 Tuning::Tuning(const Options& options)
@@ -85,8 +90,7 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
       kFamilies[static_cast<size_t>(family)].traits, cache, flush_bytes, scheduler);
   auto& collectors = options.table_properties_collector_factories;
   if (HoldsDocuments(family)) collectors.insert(collectors.begin(), NewColumnCollectors());
-  // A buffer is freed by whole tables as it is applied, and that may be the only room there is.
-  if (family == Family::kSide) options.target_file_size_base = 8 * kMiB;
+  if (family == Family::kSide) options.target_file_size_base = kSideTableBytes;
   if (HasPrefixes(family)) options.sst_partitioner_factory = partitioning;
   return options;
 }

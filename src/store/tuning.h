@@ -44,6 +44,10 @@ struct Tuning {
 
 const char* FamilyName(Family family);
 bool HasOwnLookups(Family family);
+bool HasOwnCompactions(Family family);
+
+// A buffer is freed by whole tables as it is applied, and that may be the only room there is.
+inline constexpr uint64_t kSideTableBytes = 8 << 20;
 inline bool HoldsDocuments(Family family) {
   return family == Family::kDocuments || family == Family::kClustered;
 }

@@ -128,8 +128,15 @@ void Reclaimer::MarkTorn(Database& database, std::span<const Prefix> unseen) con
 bool Reclaimer::FreeGarbage() {
   const std::lock_guard freeing(freeing_);
   const std::shared_ptr<Database> database = store_.Current()->database_;
-  const std::vector<Prefix> unseen = Unseen(*database);
+  std::vector<Prefix> unseen = Unseen(*database);
   put_off_ = false;
+  // Side buffers share level 0, so freeing all of one would rewrite those that a job still fills.
+  if (database->HoldsUpkeep()) {
+    const auto side =
+        std::ranges::partition(unseen, [](Prefix p) { return p.family != Family::kSide; });
+    if (!side.empty() && database->IsDurable(NewestGarbage())) database->Unlink(side);
+    unseen.erase(side.begin(), side.end());
+  }
   if (!unseen.empty()) {
     if (!database->IsDurable(NewestGarbage())) store_.Barrier();
     MarkTorn(*database, unseen);

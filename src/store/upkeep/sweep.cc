@@ -131,7 +131,7 @@ bool Sweep::Step(const std::function<uint64_t()>& room, Pressure pressure) {
   };
   store_.ledger()->SetDeadDataBesideJobs(
       has_begun_job && (seen_bytes >= kLeastPinnedBytes || wasteful(Pressure::kTight)));
-  if (rests) families.clear();
+  if (rests || (pressure == Pressure::kNone && database->HoldsUpkeep())) families.clear();
   // A compaction that a job has put off holds its tables.
   std::optional<engine::Postponer::Waiver> waiver;
   if (database->postponer().has_jobs() && wasteful(pressure)) waiver.emplace(database->postponer());

@@ -93,6 +93,57 @@ TEST(CompactionPickerTest, SpendsSpaceOnFewerRewritesOnlyIfTheDiskHasRoom) {
   EXPECT_LT(tight.model.largest_compaction_bytes, kLiveBytes / 10);
 }
 
+TEST(CompactionPickerTest, AHoldLeavesTheLastLevelAloneAndLevel0Low) {
+  constexpr uint64_t kLiveBytes = 12'000 * kDocumentBytes;
+  Family held(12'000);
+  Family usual(12'000);
+  held.model.Hold(true);
+  const std::vector<ListedTable> last = held.model.levels().back();
+  for (int round = 0; round < 60; ++round) {
+    held.Churn(100);
+    usual.Churn(100);
+    ASSERT_LT(held.model.levels()[0].size(), CompactionLimits::kHeldLevel0Tables);
+  }
+  for (const ListedTable& table : last) {
+    EXPECT_EQ(std::ranges::count(held.model.levels().back(), table.name, &ListedTable::name), 1);
+  }
+  EXPECT_LT(held.model.rewritten_bytes, usual.model.rewritten_bytes / 2);
+  EXPECT_GT(CompactionDebt(held.model.levels(), {.held = true}), 0);
+  held.ExpectNewestVersions();
+
+  held.model.Hold(false);
+  held.Churn(kPerFlush);
+  EXPECT_LT(held.model.stored_bytes, kLiveBytes * 13 / 10);
+  held.ExpectNewestVersions();
+}
+
+TEST(CompactionPickerTest, AnEndlessHoldIsBoundedByTheLastLevelAndByTheFreeDisk) {
+  constexpr uint64_t kLiveBytes = 6000 * kDocumentBytes;
+  for (const auto& [free_bytes, most_bytes] : {std::pair(100 * kLiveBytes, kLiveBytes * 22 / 10),
+                                               std::pair(kLiveBytes, kLiveBytes * 14 / 10)}) {
+    Family family(6000, free_bytes);
+    family.model.Hold(true);
+    family.Churn(60'000, 1);
+    EXPECT_LT(family.most_bytes, most_bytes);
+    family.ExpectNewestVersions();
+  }
+}
+
+// As a side buffer is: it begins empty, and its keys come in any order.
+TEST(CompactionPickerTest, AHeldFamilyThatGrowsRewritesEachByteOnlyAFewTimes) {
+  for (const uint32_t flushes : {19, 200, 4000}) {
+    ModelLevels model({.least_table_bytes = 64 * kDocumentBytes, .held = true});
+    std::mt19937 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+    for (uint32_t flush = 1; flush <= flushes; ++flush) {
+      std::vector<ModelLevels::Record> records(kPerFlush);
+      for (auto& record : records) record = {static_cast<uint32_t>(random()), flush};
+      model.Flush(std::move(records));
+    }
+    const uint64_t most_rewrites = flushes < 20 ? 0 : flushes <= 200 ? 3 : 6;
+    EXPECT_LE(model.rewritten_bytes, most_rewrites * model.stored_bytes) << flushes;
+  }
+}
+
 TEST(CompactionPickerTest, FreesDeletedDocumentsThoughTheirTombstonesAreSmall) {
   Family family(6000);
   for (uint32_t key = 0; key < 4800; ++key) family.Write(key * 7 % 6000, /*deletes=*/true);

@@ -20,6 +20,8 @@ class ModelLevels {
   explicit ModelLevels(CompactionLimits limits, size_t levels = 7)
       : limits_(limits), levels_(levels) {}
 
+  void Hold(bool held) { limits_.held = held; }
+
   // Then compacts for as long as anything is due.
   void Flush(std::vector<Record> records) {
     Write(std::move(records), {.table_bytes = UINT64_MAX});

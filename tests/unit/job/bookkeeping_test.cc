@@ -91,11 +91,22 @@ std::optional<size_t> MostRuns(uint64_t bytes_per_second, int rounds = 10) {
   return speed.most_runs();
 }
 
-TEST(DiskSpeed, LimitsAMergeToTheRunsThatASlowDiskOpensInTwoSeconds) {
-  EXPECT_NEAR(MostRuns(2 << 20).value(), 64, 1);
+TEST(DiskSpeed, LimitsAMergeToTheRunsThatASlowDiskOpensInFiveSeconds) {
+  EXPECT_NEAR(MostRuns(2 << 20).value(), 160, 1);
   EXPECT_EQ(MostRuns(100 << 10), 32);
   EXPECT_EQ(MostRuns(200 << 20), std::nullopt);
   EXPECT_EQ(MostRuns(2 << 20, /*rounds=*/1), std::nullopt);
+}
+
+TEST(DiskSpeed, AJobThatIsStarvedGetsNoThirdPass) {
+  DiskSpeed speed;
+  Clock::time_point now;
+  for (int round = 0; round < 100; ++round) {
+    speed.BeginRound(now);
+    speed.Add(round < 10 ? 24 << 20 : 1 << 20);
+    speed.EndRound(now += std::chrono::seconds(3));
+  }
+  EXPECT_NEAR(speed.most_runs().value(), 640, 1);
 }
 
 TEST(RunSet, RewritesLittleAtTheFanInOfTheSlowestDisk) {
