@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 #include <deque>
+#include <future>
 #include <map>
 #include <set>
 
@@ -21,11 +22,16 @@ using client::Client;
 using client::Command;
 using client::Namespace;
 
+constexpr Code kUnknownField{40415};
+constexpr std::chrono::milliseconds kProgressInterval{500};
+// A member of 0.6.1 checks in the foreground, so it needs a limit.
+constexpr int64_t kOlderDocsPerSecond = 200'000;
+
 // One command's reply, or why there is none.
 struct Answer {
   bson::Document reply;
   std::string error;
-  bool missing = false;  // There is no such collection at that position.
+  std::optional<Code> code;
 };
 
 struct Findings {
@@ -59,23 +65,98 @@ void NoteBuilds(Client& client, const Namespace& ns, std::map<std::string, std::
   }
 }
 
-// Both checks start at once on every member, while the pin is fresh.
-std::vector<Findings> Examine(Client& client, const Namespace& ns, int64_t position, int64_t rate) {
+// Of one collection, at one pinned position.
+struct Examination {
+  Answer Ask(Client& client, const std::string& address, bson::Builder command,
+             int64_t limit) const {
+    command.Add("atPosition", position).Add("docsPerSecond", limit);
+    try {
+      return {client.RunOn(address, ns.database, command.Finish())};
+    } catch (const Error& error) {
+      return {.error = error.what(), .code = error.code()};
+    }
+  }
+
+  void Run(Client& client, Findings& member) const {
+    bson::Builder both = Command("validate", ns.collection);
+    both.Add("md5", true);
+    member.hash = member.validation = Ask(client, member.address, std::move(both), rate);
+    if (member.validation.code != kUnknownField) return;
+    // It runs 0.6.1, which reads the documents for each check. Both start while the pin is fresh.
+    client::InParallel(client.topology(), 2, [&](size_t i, Client& examiner) {
+      (i == 0 ? member.validation : member.hash) =
+          Ask(examiner, member.address, Command(i == 0 ? "validate" : "dbHash", ns.collection),
+              rate != 0 ? rate : kOlderDocsPerSecond);
+    });
+  }
+
+  // None if the member does not say.
+  std::optional<double> Percent(Client& client, const std::string& address) const {
+    bson::Builder command = Command("currentOp", 1);
+    command.Add("$ownOps", true)
+        .Add("command.validate", ns.collection)
+        .Add("command.atPosition", position);
+    try {
+      const bson::Document reply = client.RunOn(address, "admin", command.Finish());
+      for (const bson::Element& call : bson::ToArray(bson::Field(reply, "inprog"))) {
+        const bson::View progress =
+            bson::ToDocument(bson::Field(bson::ToDocument(call), "progress"));
+        return 100 * static_cast<double>(bson::ToInteger(bson::Field(progress, "done"))) /
+               static_cast<double>(bson::ToInteger(bson::Field(progress, "total")) + 1);
+      }
+      return std::nullopt;
+    } catch (const Error&) {
+      return std::nullopt;  // The check itself reports any failure.
+    }
+  }
+
+  const Namespace& ns;
+  int64_t position;
+  int64_t rate;
+};
+
+// A line for each member that has said how far it is. Thread-safe.
+class Board {
+ public:
+  explicit Board(ProgressDisplay& display) : display_(display) {}
+
+  void Show(const std::string& address, double percent) {
+    const std::lock_guard lock(mutex_);
+    if (percent == 100 && !percents_.contains(address)) return;
+    percents_[address] = percent;
+    std::vector<ProgressDisplay::Line> lines;
+    for (const auto& [member, done] : percents_) {
+      const std::chrono::duration<double> left =
+          (Clock::now() - began_) * (100 - done) / std::max(done, 0.01);
+      const bool foreseen = done >= 1 && done < 100;
+      lines.push_back({{member, Bar(done), foreseen ? Duration(left.count()) + " left" : ""},
+                       fmt::to_string(static_cast<int>(done) / 10)});
+    }
+    display_.Show(lines);
+  }
+
+ private:
+  ProgressDisplay& display_;
+  const Clock::time_point began_ = Clock::now();
+  std::mutex mutex_;  // Guards `percents_`.
+  std::map<std::string, double> percents_;
+};
+
+std::vector<Findings> Examine(Client& client, const Examination& examination,
+                              ProgressDisplay& display) {
   std::vector<Findings> members;
   for (const auto& server : client.topology()->Settled().Members())
     members.push_back({server.address});
-  client::InParallel(client.topology(), 2 * members.size(), [&](size_t i, Client& examiner) {
-    Findings& findings = members[i / 2];
-    const bool validates = i % 2 == 0;
-    Answer& answer = validates ? findings.validation : findings.hash;
-    bson::Builder command = Command(validates ? "validate" : "dbHash", ns.collection);
-    command.Add("atPosition", position).Add("docsPerSecond", rate);
-    try {
-      answer.reply = examiner.RunOn(findings.address, ns.database, command.Finish());
-    } catch (const Error& error) {
-      answer.error = error.what();
-      answer.missing = error.code() == Code::kNamespaceNotFound;
+  Board board(display);
+  client::InParallel(client.topology(), members.size(), [&](size_t i, Client& examiner) {
+    const std::string& address = members[i].address;
+    auto check = std::async(std::launch::async, [&] { examination.Run(examiner, members[i]); });
+    for (Client watcher(client.topology());
+         check.wait_for(kProgressInterval) != std::future_status::ready;) {
+      if (const auto percent = examination.Percent(watcher, address)) board.Show(address, *percent);
     }
+    check.get();
+    if (members[i].error().empty()) board.Show(address, 100);
   });
   for (const client::Server& server : client.topology()->Current().unasked) {
     members.push_back({server.address, {.error = server.error}});
@@ -179,11 +260,12 @@ bool Verify::Run() const {
     NoteBuilds(client, ns, building);
     const int64_t position = client::PinSnapshot(client);
     const std::string leader_address = client.Leader();
-    const std::vector<Findings> members = Examine(client, ns, position, docs_per_second_);
+    const std::vector<Findings> members =
+        Examine(client, {ns, position, docs_per_second_}, display);
     NoteBuilds(client, ns, building);
     const auto leader = std::ranges::find(members, leader_address, &Findings::address);
     if (leader == members.end()) Fail(Code::kNodeNotFound, "the leader left the set meanwhile");
-    if (leader->validation.missing && ns.Full() != scope_) {
+    if (leader->validation.code == Code::kNamespaceNotFound && ns.Full() != scope_) {
       display.Say(ns.Full() + " was dropped or renamed meanwhile");
       agenda.NoteMissing();
       continue;

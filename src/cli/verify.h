@@ -1,6 +1,6 @@
 // `underway index verify`. Every member checks the snapshot at one pinned log position.
 //
-// A collection passes only if every member ran both checks, found nothing, and agrees with the
+// A collection passes only if every member ran the check, found nothing, and agrees with the
 // leader on the documents and on each index's size. A check that could not run does not pass.
 #pragma once
 
@@ -15,7 +15,7 @@ class Verify : public SetOptions {
 
  private:
   std::string scope_;
-  int64_t docs_per_second_ = 200'000;
+  int64_t docs_per_second_ = 0;
 };
 
 }  // namespace underway::cli

@@ -79,8 +79,8 @@ TEST_P(CopyTest, ASnapshotGivesOneAnswerThroughIngestsSwitchesAndFreeing) {
     return false;
   });
   const auto read = [](const store::Snapshot& snapshot) {
-    EXPECT_THAT(store::Validate(*snapshot.Find(kNs), [] {}).errors, testing::IsEmpty());
-    return store::HashDocuments(*snapshot.Find(kNs), [] {});
+    EXPECT_THAT(store::Validate(*snapshot.Find(kNs)).errors, testing::IsEmpty());
+    return store::HashDocuments(*snapshot.Find(kNs));
   };
   std::vector<std::pair<std::shared_ptr<const store::Snapshot>, std::string>> answers;
   std::jthread reader([&](const std::stop_token& stop) {

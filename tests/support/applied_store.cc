@@ -103,7 +103,7 @@ std::map<std::string, std::string> AppliedStore::Sessions() const {
 
 std::vector<std::string> AppliedStore::Errors(std::string_view ns) const {
   const auto snapshot = Current();
-  return store::Validate(*snapshot->Find(ns), [] {}).errors;
+  return store::Validate(*snapshot->Find(ns)).errors;
 }
 
 }  // namespace underway::test

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <set>
-#include <thread>
 
 #include "aggregate/views.h"
 #include "base/coding.h"
+#include "command/handlers/check_crew.h"
 #include "command/service.h"
 #include "index/spec.h"
 #include "job/engine.h"
@@ -19,30 +19,29 @@
 namespace underway::command {
 namespace {
 
-constexpr auto kLongestNap = std::chrono::milliseconds(50);
-constexpr auto kShortestNap = std::chrono::milliseconds(2);
+std::string Md5(std::string_view text) {
+  std::string digest(16, '\0');
+  CHECK(EVP_Digest(text.data(), text.size(), reinterpret_cast<unsigned char*>(digest.data()),
+                   nullptr, EVP_md5(), nullptr) == 1);
+  return Hex(digest);
+}
 
-// Keeps to the command's docsPerSecond, and to its time limit or kill.
-store::Pacing PaceOf(Call& call) {
-  const int64_t rate = call.arguments().Count("docsPerSecond").value_or(0);
-  if (rate == 0) return [&op = call.op()] { op.Tick(); };
-  return [&op = call.op(), rate, began = Clock::now(), done = 0.0]() mutable {
-    op.Tick();
-    const std::chrono::duration<double> due(++done / static_cast<double>(rate));
-    while (due - (Clock::now() - began) > kShortestNap) {
-      std::this_thread::sleep_for(
-          std::min<std::chrono::duration<double>>(due - (Clock::now() - began), kLongestNap));
-      op.Check();
-    }
-  };
+// A collection's part of what dbHash sums up.
+std::string HashLine(std::string_view name, std::string_view hash) {
+  return std::string(name).append(1, '\0').append(hash);
 }
 
 // Every check is a full one, whatever `full`, `scandata` and `background` say.
 void Validate(Call& call) {
   const std::string ns = call.request().Namespace();
-  const store::Validation result = store::Validate(call.Collection(ns), PaceOf(call));
+  const store::CollectionView& collection = call.Collection(ns);
+  const int64_t targets = std::ssize(collection.layout().live.targets) - 1;
+  const store::Validation result =
+      store::Validate(collection, CheckCrew(call, collection, targets * collection.count()).crew());
   bson::Builder& reply = call.reply();
   reply.Add("ns", ns).Add("valid", result.valid()).Add("position", call.position().number());
+  if (IsTruthy(call.request().body["md5"]))
+    reply.Add("md5", Md5(HashLine(CollectionOf(ns), result.hash)));
   AddCount(reply, "nrecords", result.documents);
   AddCount(reply, "nIndexes", std::ssize(result.keys_per_index));
   reply.Open("keysPerIndex");
@@ -59,13 +58,6 @@ void Validate(Call& call) {
   }
 }
 
-std::string Md5(std::string_view text) {
-  std::string digest(16, '\0');
-  CHECK(EVP_Digest(text.data(), text.size(), reinterpret_cast<unsigned char*>(digest.data()),
-                   nullptr, EVP_md5(), nullptr) == 1);
-  return Hex(digest);
-}
-
 void DbHash(Call& call) {
   const Request& request = call.request();
   std::set<std::string_view> wanted;
@@ -74,15 +66,16 @@ void DbHash(Call& call) {
   if (const bson::Value one = request.body.front().value; one.is(bson::Type::kString)) {
     wanted.insert(one.AsString());
   }
-  const store::Pacing pace = PaceOf(call);
   std::string all;
   call.reply().Add("host", call.member().options().self).Open("collections");
   for (const auto& [ns, definition] : call.snapshot()->catalog().collections) {
     const std::string_view name = CollectionOf(ns);
     if (DatabaseOf(ns) != request.database || !(wanted.empty() || wanted.contains(name))) continue;
-    const std::string hash = store::HashDocuments(call.Collection(ns), pace);
+    const store::CollectionView& collection = call.Collection(ns);
+    const std::string hash =
+        store::HashDocuments(collection, CheckCrew(call, collection, 0).crew());
     call.reply().Add(name, hash);
-    all.append(name).append(1, '\0').append(hash);
+    all += HashLine(name, hash);
   }
   call.reply().Close().Add("md5", Md5(all)).Add("position", call.position().number());
 }
@@ -119,7 +112,7 @@ std::vector<Command> CheckCommands() {
        InCheckPool<Validate>,
        Kind::kInspect,
        Need::kRead,
-       {"full", "scandata", "background", "checkBSONConformance", "docsPerSecond"}},
+       {"full", "scandata", "background", "checkBSONConformance", "docsPerSecond", "md5"}},
       {"dbHash",
        InCheckPool<DbHash>,
        Kind::kInspect,

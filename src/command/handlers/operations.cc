@@ -1,4 +1,5 @@
 // Seeing and ending the work in progress on this member.
+#include "command/handlers/check_crew.h"
 #include "command/handlers/sources.h"
 #include "command/service.h"
 #include "filter/filter.h"
@@ -29,6 +30,7 @@ bson::Document DescribeCall(int32_t operation_id, const Call& call) {
     out.OpenArray("effectiveUsers").PushOpen().Add("user", user->name).Add("db", user->database);
     out.Close().Close();
   }
+  CheckCrew::Describe(call, out);
   if (!secret && request.body.bytes().size() <= kMaxShownCommandBytes) {
     return out.Add("command", request.body).Finish();
   }

@@ -122,7 +122,7 @@ TEST_P(ApplierTest, ReadersSeeOnlyEntryBoundaries) {
   for (size_t applied = 0; applied < all.size();) {
     const auto snapshot = db_.Current();
     applied = snapshot->position() - start;
-    const store::Validation found = store::Validate(*snapshot->Find(kNs), [] {});
+    const store::Validation found = store::Validate(*snapshot->Find(kNs));
     ASSERT_THAT(found.errors, IsEmpty());
     ASSERT_EQ(found.documents, test::Model({all.data(), applied}).documents.size());
   }

@@ -109,7 +109,7 @@ TEST_P(PiecesTest, EverySnapshotStaysExactAtAnyStageOfSettling) {
   for (const auto& [snapshot, entries] : kept) {
     const store::CollectionView& collection = *snapshot->Find(kNs);
     const std::vector<std::string> wanted = test::Model({all_.data(), entries}).documents;
-    ASSERT_THAT(store::Validate(collection, [] {}).errors, IsEmpty());
+    ASSERT_THAT(store::Validate(collection).errors, IsEmpty());
     ASSERT_EQ(collection.count(), wanted.size());
     store::Record record;
     for (const std::string& document : wanted) {

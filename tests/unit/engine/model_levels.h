@@ -100,7 +100,7 @@ class ModelLevels {
     }
   }
 
-  const CompactionLimits limits_;
+  CompactionLimits limits_;
   Levels levels_;
   std::map<std::string, std::vector<Record>> records_;
   uint64_t made_ = 0;

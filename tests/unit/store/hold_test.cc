@@ -5,6 +5,7 @@
 #include "engine/compaction_picker.h"
 #include "engine/postponer.h"
 #include "runtime/disk_ledger.h"
+#include "runtime/scheduler.h"
 #include "runtime/task.h"
 #include "unit/store/fixture.h"
 

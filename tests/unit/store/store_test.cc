@@ -121,7 +121,7 @@ TEST_F(StoreTest, FreesADroppedCollectionOnlyAfterOlderSnapshotsClose) {
   auto old = db_->Current();
   db_->Change(catalog::DropCollection{kNs});
   EXPECT_FALSE(store().FreeGarbage());
-  EXPECT_TRUE(Validate(*old->Find(kNs), [] {}).valid());
+  EXPECT_TRUE(Validate(*old->Find(kNs)).valid());
   EXPECT_GT(DiskBytes(), 10'000'000);
 
   old.reset();
@@ -197,7 +197,7 @@ TEST_F(StoreTest, InstallsACheckpointUnderOpenSnapshots) {
   EXPECT_EQ(store().DurablePosition(), Position(3));
   EXPECT_THAT(store().files().List(), ElementsAre("run"));
   EXPECT_EQ(store().files().ReadAll("run"), "sorted");
-  EXPECT_EQ(Validate(*old->Find(kNs), [] {}).documents, 10);
+  EXPECT_EQ(Validate(*old->Find(kNs)).documents, 10);
   old.reset();
   EXPECT_FALSE(fs::exists(path() / "generation-1"));
 

@@ -1,4 +1,7 @@
 // Takes targets through their life by hand, with writes placed between the steps.
+#include <random>
+#include <thread>
+
 #include "store/validate.h"
 #include "unit/store/fixture.h"
 
@@ -53,9 +56,7 @@ class TargetLifeTest : public StoreTest {
     }
   }
 
-  Validation Check() {
-    return Validate(collection(), [] {});
-  }
+  Validation Check() { return Validate(collection()); }
 };
 
 TEST_F(TargetLifeTest, AnIndexIsExactWhateverIsWrittenMeanwhile) {
@@ -101,14 +102,14 @@ TEST_F(TargetLifeTest, ADocumentThatMovesBehindTheScanIsNotLost) {
   db_->Put(kNs, R"({"_id": 1, "firm": 2, "pad": "same"})");
   for (const Target& t : targets) Scan(t.prefix, scanned[t.prefix], {IntKey(5), ""});
   for (const Target& t : targets) Finish(t.prefix, scanned[t.prefix]);
-  const std::string hash = HashDocuments(collection(), [] {});
+  const std::string hash = HashDocuments(collection());
   store().Run([&](Step& step) { step.Switch(id()); });
 
   EXPECT_EQ(collection().format(), kFormat1);
   EXPECT_THAT(Check().errors, IsEmpty());
-  EXPECT_EQ(HashDocuments(collection(), [] {}), hash);
+  EXPECT_EQ(HashDocuments(collection()), hash);
   db_->Put(kNs, R"({"_id": 1, "firm": 2.0, "pad": "same"})");
-  EXPECT_NE(HashDocuments(collection(), [] {}), hash);
+  EXPECT_NE(HashDocuments(collection()), hash);
 }
 
 TEST_F(TargetLifeTest, ADropTakesTheIndexOutOfBothCopies) {
@@ -159,6 +160,43 @@ TEST_F(TargetLifeTest, ValidateFindsMissingExtraAndUnmarkedEntries) {
   EXPECT_THAT(found.errors, Contains(HasSubstr("not marked multikey")));
   EXPECT_THAT(found.keys_per_index,
               testing::ElementsAre(std::pair("_id_", 51), std::pair("built", 51)));
+}
+
+// Each key is held twice, so some cuts fall between two that are equal.
+TEST_F(TargetLifeTest, ValidateReadsEverythingOnceAndFindsTheSameInAnyPieces) {
+  constexpr int kDocuments = 100;
+  Create();
+  std::mt19937 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::string key(20 << 10, 0);
+  for (int id = 0; id < kDocuments; ++id) {
+    if (id % 2 == 0) std::ranges::generate(key, [&] { return '0' + random() % 64; });
+    db_->Put(kNs, {bson::Builder().Add("_id", id).Add("x", key).Finish()});
+  }
+  const Prefix prefix = BeginIndex(R"({"x": 1})", true);
+  Scanned scanned;
+  Scan(prefix, scanned);
+  Finish(prefix, scanned);
+  store().Barrier();
+  const Validation whole = Check();
+  EXPECT_EQ(whole.errors.size(), kDocuments / 2);
+  EXPECT_EQ(whole.hash, HashDocuments(collection()));
+
+  for (size_t pieces = 2; pieces < 9; ++pieces) {
+    std::atomic<int> documents = 0, entries = 0;
+    const Crew crew{pieces, [&](const Crew::Work& work) {
+                      const Pace pace{[&] { ++documents; }, [&] { ++entries; }};
+                      const std::jthread other(work, pace);
+                      work(pace);
+                    }};
+    ASSERT_FALSE(collection().snapshot().SplitPoints(prefix, {}, pieces).empty());
+    const Validation shared = Validate(collection(), crew);
+    EXPECT_EQ(documents, kDocuments);
+    EXPECT_EQ(entries, kDocuments);
+    EXPECT_EQ(shared.errors, whole.errors);
+    EXPECT_EQ(shared.keys_per_index, whole.keys_per_index);
+    EXPECT_EQ(shared.hash, whole.hash);
+    EXPECT_EQ(HashDocuments(collection(), crew), whole.hash);
+  }
 }
 
 TEST_F(TargetLifeTest, ValidateFindsDuplicatesAndUnindexableDocuments) {
