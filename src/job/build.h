@@ -76,6 +76,7 @@ class Builder {
   void Bind();
   void NextRound();
   bool MayHoldRuns() const;
+  bool MayPipeline() const;
   void Scan();
   bool Outpaced() const;
   void PinIfOutpaced();
@@ -130,6 +131,7 @@ class Builder {
   std::vector<uint64_t> catch_ups_;  // The records of each.
   DiskSpeed speed_;
   ScanBuffers buffers_;
+  Unwritten unwritten_;
   Stages stages_;
   Mark mark_;          // As the targets have it.
   Mark flushed_mark_;  // As a barrier has covered it. The scan stops there.

@@ -16,7 +16,9 @@ constexpr runtime::Seconds kSaveTime{1.5};
 std::string Builder::Record(const Edit& edit) {
   state_.tally = env_.progress.Read().tally;
   ++state_.serial;
-  std::string encoded = Encode(state_.WithoutHeldRuns());
+  Checkpoint saved = state_.WithoutHeldRuns();
+  saved.tally.scanned -= std::min(saved.tally.scanned, unwritten_.documents());
+  std::string encoded = Encode(saved);
   store_.Run([&](store::Step& step) {
     if (edit) edit(step);
     step.PutJobRecord(work_.record, encoded);

@@ -44,7 +44,7 @@ class DiskSpeed {
   // every run before it yields anything, and no checkpoint can save that work. It follows the
   // best pace so far, since a third pass is the last thing that a starved job needs.
   std::optional<size_t> most_runs() const {
-    if (workers_ != kLeastWorkers || best_pace_ == 0) return std::nullopt;
+    if (workers_ != kLeastWorkers || recent_seconds_ < kLeastSeconds) return std::nullopt;
     const double bytes = kOpeningSeconds * best_pace_;
     return std::max(kLeastRuns, static_cast<size_t>(bytes) / (kLeastWorkers * sort::kBlockBytes));
   }

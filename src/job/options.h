@@ -30,6 +30,9 @@ struct Options {
   std::function<bool()> is_copied = [] { return false; };
   // A smaller migration is merged and drained in one slice. See store::Slice.
   int64_t least_sliced_bytes = 256 << 20;
+  // A migration's scan is pipelined (scan.h) only on a limited disk, unless this is set. It gains
+  // nothing on any other, so it is for tests. See journal/design/upkeep-beside-jobs.md.
+  bool always_pipelines = false;
 };
 
 }  // namespace underway::job

@@ -47,14 +47,15 @@ struct RoundLimits {
   uint64_t held_bytes = 0;  // Of the round's memory, the job already uses this much.
   size_t most_workers = std::numeric_limits<size_t>::max();
   uint64_t write_bytes = std::numeric_limits<uint64_t>::max();
+  double length = 1;  // Of the checkpoint interval.
 };
 
 class Round {
  public:
   Round(const Environment& env, std::vector<Range> pieces, const RoundLimits& limits);
 
-  // Runs `work` on each worker, and throws the first failure.
-  void Run(const std::function<void()>& work);
+  // Runs `work` on each worker, and throws the first failure. `helpers` are numbered after them.
+  void Run(const std::function<void()>& work, size_t helpers = 0);
   size_t workers() const { return workers_; }
   const RangeSet& done() const { return done_; }
 

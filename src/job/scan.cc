@@ -38,6 +38,9 @@ constexpr double kTurnSeconds = 0.3;
 constexpr uint64_t kLeastTurnBytes = 16 << 20;  // Smaller runs would be merged twice.
 constexpr size_t kLimitedWorkers = 3;  // One reads and one writes, while one waits for a sync.
 constexpr double kLimitedBytesPerWriter = 80 << 20;  // In a second.
+// A crash can cost one more pipelined round, so those are shorter.
+constexpr double kPipelinedLength = 0.8;
+constexpr double kPipelinedBufferSeconds = 6;  // Of the disk's rate, since runs are compressed.
 
 uint64_t NextSpillBytes(uint64_t limit, uint64_t spilled, Clock::duration took) {
   const double scale = std::min(kSpillGrowth, kSpillTime / took);
@@ -131,8 +134,17 @@ class Scanner {
     }
   }
 
-  void Work() {
-    while (const std::optional<Range> piece = round_.Claim()) Scan(*piece);
+  // Returns what it has left in its buffer.
+  Run Work() {
+    bool whole = true;
+    while (const std::optional<Range> piece = round_.Claim()) whole = Scan(*piece);
+    if (whole || !pipelined() || shared_.env.throttle.interrupted()) Spill();
+    return std::move(run_);
+  }
+
+  // In place of Work, for a buffer that the last round left.
+  void Write(Run run) {
+    run_ = std::move(run);
     Spill();
   }
 
@@ -165,7 +177,8 @@ class Scanner {
   }
 
  private:
-  void Scan(const Range& piece) {
+  // False if the round ended first.
+  bool Scan(const Range& piece) {
     from_ = piece.begin;
     std::string end = piece.end;
     store::DocumentScan& scan =
@@ -175,7 +188,9 @@ class Scanner {
         end = Successor(scan.key());
         break;
       }
-      if (buffer_.full() || (rows_ && rows_->full()) ||
+      if (pipelined() && !buffer_.full()) {
+        if (buffer_.bytes() >= spill_bytes_) round_.End();
+      } else if (buffer_.full() || (rows_ && rows_->full()) ||
           buffered_bytes() >= std::min(spill_bytes_, turn_bytes_)) {
         const std::string next = Successor(scan.key());
         run_.sources.Add({std::exchange(from_, next), next});
@@ -184,6 +199,7 @@ class Scanner {
     }
     sample_.End();
     run_.sources.Add({from_, end});
+    return end == piece.end;
   }
 
   // One document or several. False once the round is over.
@@ -204,6 +220,7 @@ class Scanner {
     return stride_.Step(bytes);
   }
 
+  bool pipelined() const { return shared_.source.pipelined && !rows_; }
   uint64_t buffered_bytes() const { return buffer_.bytes() + (rows_ ? rows_->bytes() : 0); }
 
   void Spill() {
@@ -294,6 +311,18 @@ std::string EndOfDocuments(const store::CollectionView& collection) {
 
 }  // namespace
 
+RangeSet Unwritten::sources() const {
+  RangeSet keys;
+  for (const Run& run : runs) keys.Add(run.sources);
+  return keys;
+}
+
+uint64_t Unwritten::documents() const {
+  uint64_t count = 0;
+  for (const Run& run : runs) count += run.documents;
+  return count;
+}
+
 const store::CollectionView& FindCollection(const store::Snapshot& snapshot,
                                             catalog::CollectionId id) {
   const store::CollectionView* collection = snapshot.FindCollection(id);
@@ -321,13 +350,28 @@ std::vector<std::string> PlanScan(const Environment& env, const store::Collectio
 void ScanRound(const Environment& env, const ScanSource& source, const SegmentFiles& files,
                const std::vector<std::string>& cuts, DiskSpeed& speed, ScanBuffers& buffers,
                RangeSet& left, RunSet& runs) {
-  const uint64_t wanted_bytes = WorkerBytes(source);
-  Round round(env, left.CutAt(cuts),
+  Unwritten none;
+  Unwritten& unwritten = source.unwritten != nullptr ? *source.unwritten : none;
+  RangeSet unread = left;
+  unread.Remove(unwritten.sources());
+  uint64_t wanted_bytes = WorkerBytes(source);
+  size_t workers = MostWorkers(env, speed);
+  const uint64_t sets = source.pipelined ? 2 : 1;  // Of buffers.
+  if (source.pipelined) {
+    if (workers == DiskSpeed::kLeastWorkers) workers = 1;  // The other one writes.
+    const double bytes = kPipelinedBufferSeconds *
+                         env.store.scheduler().disk_rate(runtime::kWrite) /
+                         static_cast<double>(workers);
+    wanted_bytes = static_cast<uint64_t>(
+        std::clamp<double>(bytes, static_cast<double>(wanted_bytes), kMostWorkerBytes));
+  }
+  Round round(env, unread.CutAt(cuts),
               {.least_worker_bytes = std::min(kLeastWorkerBytes, env.options.memory_bytes / 4),
-               .most_worker_bytes = wanted_bytes * (source.hold ? 2 * kWantedRuns : 1),
+               .most_worker_bytes = wanted_bytes * (source.hold ? 2 * kWantedRuns : sets),
                .held_bytes = HeldBytes(runs.runs),
-               .most_workers = MostWorkers(env, speed),
-               .write_bytes = env.WritableBytes()});
+               .most_workers = workers,
+               .write_bytes = env.WritableBytes(),
+               .length = source.pipelined ? kPipelinedLength : 1});
   const bool hold = source.hold && round.worker_bytes() >= 2 * kLeastWorkerBytes;
   // If the scan does not end in this round, what it holds must be written in time.
   const double writable_bytes = env.store.scheduler().disk_rate(runtime::kWrite) *
@@ -336,21 +380,33 @@ void ScanRound(const Environment& env, const ScanSource& source, const SegmentFi
       hold ? std::min(static_cast<double>(round.worker_bytes()) / 2, writable_bytes) : 0);
   // The rest is for the store's read-ahead and the segment being written.
   buffers.Fit(round.workers(),
-              std::min(wanted_bytes, round.worker_bytes() - holdable_bytes) * 3 / 4);
+              std::min(wanted_bytes, round.worker_bytes() / sets - holdable_bytes) * 3 / 4);
   Shared shared{env, round, source, files, static_cast<int64_t>(holdable_bytes * round.workers())};
   const uint64_t spill_bytes =
       speed.spill_bytes != 0 ? speed.spill_bytes
                              : std::max(kFirstSpillsBytes / env.Threads(), holdable_bytes / 4);
   std::vector<uint64_t> learned;
   speed.BeginRound();
-  round.Run([&] {
-    SortBuffer& buffer = buffers.of(Round::WorkerNumber());
-    Scanner scanner(shared, buffer, spill_bytes);
-    scanner.Work();
+  std::vector<Run> read(round.workers());
+  const auto work = [&] {
+    const size_t number = Round::WorkerNumber();
+    if (number >= round.workers()) {
+      const size_t own = number - round.workers();
+      if (unwritten.runs[own].sources.empty()) return;
+      Scanner writer(shared, unwritten.buffers.of(own), spill_bytes);
+      writer.Write(std::move(unwritten.runs[own]));
+      return round.Finish({}, [&] { learned.push_back(writer.spill_bytes()); });
+    }
+    Scanner scanner(shared, buffers.of(number), spill_bytes);
+    read[number] = scanner.Work();
     speed.Add(scanner.bytes());
-    if (scanner.bytes() > 0) round.Finish({}, [&] { learned.push_back(scanner.spill_bytes()); });
-  });
+    if (scanner.bytes() == 0 || !read[number].sources.empty()) return;
+    round.Finish({}, [&] { learned.push_back(scanner.spill_bytes()); });
+  };
+  round.Run(work, unwritten.runs.size());
   speed.EndRound();
+  unwritten.runs = std::move(read);
+  unwritten.sources().empty() ? unwritten.runs.clear() : std::swap(unwritten.buffers, buffers);
   // The median: some workers may have had little time.
   std::ranges::sort(learned);
   if (!learned.empty()) speed.spill_bytes = learned[learned.size() / 2];

@@ -14,6 +14,21 @@
 
 namespace underway::job {
 
+// What a pipelined round has read, and left for the next one to write.
+//
+// A round ends with all of its workers writing, so a disk that is limited each way would read
+// nothing for a third of the time. Instead the next round writes these buffers while it fills
+// others.
+//
+// Invariant: their keys are still to scan, and their documents are in no checkpoint's tally.
+struct Unwritten {
+  RangeSet sources() const;
+  uint64_t documents() const;
+
+  std::vector<Run> runs;  // By buffer, without segments.
+  ScanBuffers buffers;
+};
+
 struct ScanSource {
   // Asked once for each round. A job passes the store's current one, so it pins none for long.
   std::function<std::shared_ptr<const store::Snapshot>()> snapshot;
@@ -25,6 +40,9 @@ struct ScanSource {
   std::optional<std::vector<std::string>> paths;
   // Whether runs may stay in memory, as far as there is room.
   bool hold = false;
+  // What the last round left. A round writes all of that, and if it is pipelined may leave more.
+  Unwritten* unwritten = nullptr;
+  bool pipelined = false;
   // Whether cached documents go into them as references (reference.h).
   bool references = false;
   // If set, it gives the documents in place of the live copy.
@@ -43,7 +61,7 @@ std::vector<std::string> PlanScan(const Environment& env, const store::Collectio
                                   RangeSet& left);
 
 // One round. Takes what it scanned out of `left`, and adds to `runs`; if it throws, it does
-// neither, and `buffers` may not be used again. After WrongColumns, neither may `runs`.
+// neither, and no buffers may be used again. After WrongColumns, neither may `runs`.
 void ScanRound(const Environment& env, const ScanSource& source, const SegmentFiles& files,
                const std::vector<std::string>& cuts, DiskSpeed& speed, ScanBuffers& buffers,
                RangeSet& left, RunSet& runs);

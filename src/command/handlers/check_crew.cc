@@ -77,7 +77,8 @@ void CheckCrew::RunWorkers(const store::Crew::Work& work) {
   const auto worker = [&](size_t /*number*/) {
     int64_t unreported = 0;
     const auto pass = [&](int64_t entries) {
-      if ((unreported += entries) < kEntriesPerYield) return;
+      unreported += entries;
+      if (unreported < kEntriesPerYield) return;
       done_ += std::exchange(unreported, 0);
       runtime::Yield();
       op.Check();

@@ -3,6 +3,7 @@
 import json
 import os
 import pty
+import re
 import signal
 import subprocess
 from pathlib import Path
@@ -55,6 +56,25 @@ def test_an_index_is_created_listed_verified_and_dropped(shared_set, db):
     cli(shared_set, "index", "verify", f"{db.name}.none", code=1)
     cli(shared_set, "index", "create", f"{db.name}.none", "firm", code=1)
     assert db.list_collection_names() == ["invoices"]
+
+
+def test_verify_writes_its_progress_to_a_file(shared_set, db):
+    ns = fill(db.invoices)
+    result = underway("index", "verify", ns, "--docs-per-second", 1000, "--uri", shared_set.uri)
+    for member in shared_set.members:
+        percents = re.findall(rf"{member.address} .*\] +(\d+)%", result.stderr)
+        assert int(percents[0]) < int(percents[-1]) == 100, result.stderr
+
+
+def test_workers_check_a_large_collection_as_one_thread_does(shared_set, db):
+    db.invoices.create_index("number", unique=True)
+    rows = ({"_id": i, "number": i, "scan": os.urandom(40_000)} for i in range(900))
+    db.invoices.insert_many(rows)
+    shared = db.command("validate", "invoices", md5=True)
+    alone = db.command("validate", "invoices", md5=True, docsPerSecond=10**9)
+    assert shared["valid"]
+    assert shared["keysPerIndex"] == alone["keysPerIndex"] == {"_id_": 900, "number_1": 900}
+    assert shared["md5"] == alone["md5"] == db.command("dbHash", "invoices")["md5"]
 
 
 def test_a_dry_run_lists_what_aborts_a_unique_index(shared_set, db):

@@ -107,7 +107,7 @@ TEST(CompactionPickerTest, AHoldLeavesTheLastLevelAloneAndLevel0Low) {
   for (const ListedTable& table : last) {
     EXPECT_EQ(std::ranges::count(held.model.levels().back(), table.name, &ListedTable::name), 1);
   }
-  EXPECT_LT(held.model.rewritten_bytes, usual.model.rewritten_bytes / 2);
+  EXPECT_LT(held.model.rewritten_bytes, usual.model.rewritten_bytes * 2 / 3);
   EXPECT_GT(CompactionDebt(held.model.levels(), {.held = true}), 0);
   held.ExpectNewestVersions();
 

@@ -67,6 +67,61 @@ TEST_P(MigrationTest, ABuildEndsInAnyPhaseAndTheNewCopyGetsItsIndex) {
   ExpectExact(3);
 }
 
+class PipelineTest : public MigrationTest {
+ protected:
+  PipelineTest() : MigrationTest(6000, 100) {
+    options_.always_pipelines = true;
+    Reopen();  // With nothing cached, the runs hold the documents themselves.
+  }
+
+  // Of the documents that were read.
+  uint64_t Unsaved() {
+    return builder_->state().tally.scanned -
+           DecodeCheckpoint(db_->Current()->JobRecord(work_.record)).value().tally.scanned;
+  }
+};
+
+TEST_P(PipelineTest, ARoundWritesWhatTheLastOneRead) {
+  options_.max_fan_in = 100;
+  StartMigration(To());
+  int pipelined = 0;
+  for (uint64_t read = 0; Advance() && builder_->state().phase == Phase::kScan; Churn(10)) {
+    const uint64_t before = std::exchange(read, builder_->state().tally.scanned);
+    EXPECT_LE(Unsaved(), read - before);
+    uint64_t written = 0;
+    for (const job::Run& run : builder_->state().runs.runs) written += run.documents;
+    EXPECT_EQ(written + Unsaved(), read);
+    pipelined += Unsaved() > 0;
+  }
+  EXPECT_GT(pipelined, 2);
+  options_.checkpoint_interval = std::chrono::minutes(1);
+  while (Advance()) Churn(5);
+  Finish();
+  EXPECT_EQ(Layout().live.format, To());
+  ExpectExact(0);
+}
+
+TEST_P(PipelineTest, WhatWasOnlyReadIsReadAgainAfterARestart) {
+  Build(tags_);
+  Reopen();
+  options_.max_fan_in = 2;
+  StartMigration(To());
+  int lost = 0;
+  for (int round = 1; Advance() && builder_->state().phase == Phase::kScan; ++round) {
+    Churn(10);
+    if (round % 3 != 0) continue;
+    lost += Unsaved() > 0;
+    Reopen();
+  }
+  EXPECT_GT(lost, 0);
+  options_.checkpoint_interval = std::chrono::minutes(1);
+  Finish();
+  EXPECT_EQ(Layout().live.format, To());
+  ExpectExact(1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, PipelineTest, testing::Bool());
+
 TEST_P(MigrationTest, ItsSecondPassHasLessLeftThanItsFirstMerge) {
   const catalog::JobId job = StartMigration(To());
   AdvanceTo(Phase::kMerge);

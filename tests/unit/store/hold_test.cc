@@ -110,7 +110,7 @@ TEST_F(StoreTest, ASlowDiskIsFlushedEarlyWhileAJobRuns) {
   while (store().scheduler().disk_rate(runtime::kWrite) == runtime::kUnlimited) {
     const runtime::Task looks(store().scheduler(), runtime::Priority::kJob);
   }
-  Fill(0, 64, kFlushBytes / 64);
+  Fill(0, 64, kFlushBytes / 2 / 64);
   const Deadline deadline = Clock::now() + 2min;
   for (int id = 64; store().DurablePosition() == flushed; ++id) {
     ASSERT_LT(Clock::now(), deadline);
