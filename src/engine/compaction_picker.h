@@ -50,11 +50,12 @@ struct CompactionLimits {
   static constexpr size_t kLevel0Tables = 12;
   static constexpr size_t kHeldLevel0Tables = 20;
 
-  size_t level0_tables() const { return held ? kHeldLevel0Tables : kLevel0Tables; }
+  size_t level0_tables() const { return held ? held_level0_tables : kLevel0Tables; }
 
   uint64_t least_table_bytes = 64 << 20;
   uint64_t free_bytes = UINT64_MAX;  // Of the disk.
   bool held = false;
+  size_t held_level0_tables = kHeldLevel0Tables;
 };
 
 std::optional<CompactionPlan> PickCompaction(const Levels& levels, const CompactionLimits& limits);

@@ -8,24 +8,24 @@ namespace underway::engine {
 namespace {
 
 // An error may only mean that the options are not saved, and nothing reads them back.
-void CountFrom(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, int tables) {
-  db.SetOptions(family,
-                {{"level0_slowdown_writes_trigger", std::to_string(tables + kSlowedAtTables)},
-                 {"level0_stop_writes_trigger", std::to_string(kNeverStoppedTables)}})
+void SlowAt(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, int tables) {
+  db.SetOptions(family, {{"level0_slowdown_writes_trigger", std::to_string(tables)},
+                         {"level0_stop_writes_trigger", std::to_string(kNeverStoppedTables)}})
       .PermitUncheckedError();
 }
 
 }  // namespace
 
-bool ExcuseLevel0(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
+bool ExcuseLevel0(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, int scale) {
   const int tables = CountTables(db, family, 0);
-  if (tables >= kManyTables) CountFrom(db, family, tables);
-  return tables >= kManyTables;
+  if (tables < scale * kManyTables) return false;
+  SlowAt(db, family, tables + scale * kSlowedAtTables);
+  return true;
 }
 
-bool EndExcuse(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family) {
-  if (CountTables(db, family, 0) >= kManyTables) return false;
-  CountFrom(db, family, 0);
+bool EndExcuse(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, int scale) {
+  if (CountTables(db, family, 0) >= scale * kManyTables) return false;
+  SlowAt(db, family, scale * kSlowedAtTables);
   return true;
 }
 

@@ -13,6 +13,7 @@ inline constexpr int kSlowedAtTables = 40;
 inline constexpr int kNeverStoppedTables = 1 << 30;
 inline constexpr int kManyTables = kSlowedAtTables / 2;
 inline constexpr int kNearStallTables = kSlowedAtTables * 3 / 4;
+// A family that is only read in order can bear several times as many. That is its `scale`.
 
 // As in runtime::Backlogs. Half of it is kManyTables.
 inline double Level0Backlog(int tables) {
@@ -21,9 +22,9 @@ inline double Level0Backlog(int tables) {
 
 // For a family whose compaction has been lost in a restart, or lacks room. Writes must not wait for
 // it. So if level 0 is high, only tables beyond it count. Returns whether.
-bool ExcuseLevel0(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family);
+bool ExcuseLevel0(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, int scale);
 // Undoes that if level 0 is low again, and returns whether.
-bool EndExcuse(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family);
+bool EndExcuse(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, int scale);
 
 // RocksDB 7.8 can miss that a compaction is due, and while writes are stopped nothing reminds it.
 void ScheduleDueCompactions(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family);

@@ -71,7 +71,7 @@ Plan PlanInPieces(const rocksdb::ColumnFamilyMetaData& family, int level,
 // A family's tables, and how much of them is dead.
 class Survey {
  public:
-  Survey(rocksdb::DB& db, const SweptFamily& family) {
+  Survey(rocksdb::DB& db, const SweptFamily& family) : held_(family.held) {
     db.GetColumnFamilyMetaData(family.handle, &tables_);
     // The list has counts only for the few tables that RocksDB has sampled.
     if (!db.GetPropertiesOfAllTables(family.handle, &properties_).ok()) properties_.clear();
@@ -116,7 +116,7 @@ class Survey {
     const double live = bytes_ - dead_;
     if (pressure == Pressure::kFull) return dead_ > std::max(0.05 * live, 2 * kMiB);
     if (pressure == Pressure::kTight) return dead_ > std::max(0.1 * live, 16 * kMiB);
-    return dead_ > std::max(0.25 * live, 128 * kMiB);
+    return dead_ > std::max((held_ ? 1 : 0.25) * live, 128 * kMiB);
   }
 
   bool IsWorthSnapshots() const { return dead_ > (is_upper_bound_ ? 64 : 2) * kMiB; }
@@ -163,6 +163,7 @@ class Survey {
     return a.smallestkey <= b.largestkey && b.smallestkey <= a.largestkey;
   }
 
+  const bool held_;
   rocksdb::ColumnFamilyMetaData tables_;
   rocksdb::TablePropertiesCollection properties_;
   double bytes_ = 0;

@@ -32,6 +32,7 @@ struct SweptFamily {
   std::optional<uint64_t> live_value_bytes;  // Before compression.
   uint64_t dropped_bytes = 0;                // Of tables, which PrefixRemover is yet to free.
   bool takes_all_down = false;               // On a full disk, however little seems dead.
+  bool held = false;                         // For a job. As much may then be dead as is live.
 };
 
 // One call at a time.

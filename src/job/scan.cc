@@ -191,7 +191,7 @@ class Scanner {
       if (pipelined() && !buffer_.full()) {
         if (buffer_.bytes() >= spill_bytes_) round_.End();
       } else if (buffer_.full() || (rows_ && rows_->full()) ||
-          buffered_bytes() >= std::min(spill_bytes_, turn_bytes_)) {
+                 buffered_bytes() >= std::min(spill_bytes_, turn_bytes_)) {
         const std::string next = Successor(scan.key());
         run_.sources.Add({std::exchange(from_, next), next});
         Spill();

@@ -91,6 +91,8 @@ rocksdb::ColumnFamilyOptions Tuning::ForFamily(Family family) const {
   auto& collectors = options.table_properties_collector_factories;
   if (HoldsDocuments(family)) collectors.insert(collectors.begin(), NewColumnCollectors());
   if (family == Family::kSide) options.target_file_size_base = kSideTableBytes;
+  options.level0_file_num_compaction_trigger *= Level0Scale(family);
+  options.level0_slowdown_writes_trigger *= Level0Scale(family);
   if (HasPrefixes(family)) options.sst_partitioner_factory = partitioning;
   return options;
 }

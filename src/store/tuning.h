@@ -45,6 +45,8 @@ struct Tuning {
 const char* FamilyName(Family family);
 bool HasOwnLookups(Family family);
 bool HasOwnCompactions(Family family);
+// As in engine/stalls.h.
+inline int Level0Scale(Family family) { return family == Family::kSide ? 3 : 1; }
 
 // A buffer is freed by whole tables as it is applied, and that may be the only room there is.
 inline constexpr uint64_t kSideTableBytes = 8 << 20;

@@ -43,6 +43,7 @@ std::vector<engine::SweptFamily> Sweep::Describe(const Snapshot& snapshot) {
   const auto of = [&](Family family) -> auto& { return families[static_cast<size_t>(family)]; };
   for (int i = 0; i < kFamilyCount; ++i) {
     families[i].handle = snapshot.database_->handle(static_cast<Family>(i));
+    families[i].held = snapshot.database_->HoldsUpkeep();
   }
   for (const Family family :
        {Family::kMeta, Family::kSessions, Family::kDocuments, Family::kClustered}) {
@@ -131,7 +132,7 @@ bool Sweep::Step(const std::function<uint64_t()>& room, Pressure pressure) {
   };
   store_.ledger()->SetDeadDataBesideJobs(
       has_begun_job && (seen_bytes >= kLeastPinnedBytes || wasteful(Pressure::kTight)));
-  if (rests || (pressure == Pressure::kNone && database->HoldsUpkeep())) families.clear();
+  if (rests) families.clear();
   // A compaction that a job has put off holds its tables.
   std::optional<engine::Postponer::Waiver> waiver;
   if (database->postponer().has_jobs() && wasteful(pressure)) waiver.emplace(database->postponer());
