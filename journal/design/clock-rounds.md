@@ -15,7 +15,7 @@ A date is the majority-th earliest reading, and expiry takes the majority-th lat
 | | **A question of its own, which any member puts to the voters** | Chosen. It is one small state machine apart from consensus. Release 0.6.1 skips its topics, so it works as soon as a majority is upgraded |
 | Who asks | Every request that a scan of its bytes suspects | It misses views and validators, and reads would pay for the scan |
 | | Whoever meets `$$NOW` or `$currentDate`, by waiting in a pool | It misses nothing, but each such write would leave its network thread's lane |
-| | **Both** | Chosen. `Operation::Time` is the only source of dates, and asks at first need. A read that meets the need waits on its network thread and runs again. An update is scanned first, which only saves time |
+| | **Both** | Chosen. `Operation::Time` is the only source of dates, and asks at first need. A short request that meets the need waits without a thread, and runs again. An update is scanned first, which only saves time |
 | Which clock gives the date | The round's own figure | Two rounds hear different majorities, so one leader's dates could fall by the clocks' skew |
 | | **The member's own, within half a second of that figure** | Chosen, as before. `$currentDate` goes on by the steady clock during a request, and a job asks again for each batch |
 
@@ -39,7 +39,7 @@ went on beside a slow clock only by trusting dead members. KB1822 is in the stam
 | A leader read | 0.51, 0.53 | 0.51, 0.53 |
 | One with `$$NOW` | 0.35, 0.38 | 0.65, 0.65 |
 
-Throughput with many clients was not measured. A write whose validator has `$$NOW` holds a pool's thread for its round.
+Throughput with many clients was not measured.
 
 **During the upgrade** a date cannot wait for answers that members of 0.6.1 never give. Until a majority can answer, it is the later of the member's own clock and the gossiped median, and nothing expires.
 

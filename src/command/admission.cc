@@ -193,8 +193,8 @@ bool HoldsOffHandover(Call& call) {
   return true;
 }
 
-// Whether it seems to need a date. Asking first only spares it a move to a pool: a write that is
-// missed here, as for its validator, asks when it meets the need.
+// Whether it seems to need a date. Asking first only keeps it on its network thread: a write that
+// is missed here, as for its validator, asks when it meets the need.
 bool MentionsTime(const Request& request) {
   if (request.command->kind != Kind::kWrite || request.command->name == "insert") return false;
   size_t left = kMostScannedBytes;

@@ -26,6 +26,19 @@ void Resumable::Park(const Wait& wait) {
       request_.longest_wait);
 }
 
+void Resumable::AwaitTime() {
+  services_.replica.AskTime([self = shared_from_this()](std::optional<SetTime> time) {
+    self->services_.quick.Post([self, time] {
+      if (!time) {
+        const bool leads = self->services_.replica.WritableTerm() == self->term_;
+        return self->Finish(leads ? NoTimeError() : NotPrimaryError());
+      }
+      self->operation_.set_time(time);
+      self->Resume();
+    });
+  });
+}
+
 void Resumable::CreateCollection() {
   const catalog::Change change = catalog::CreateCollection{request_.ns};
   services_.changes.Add(

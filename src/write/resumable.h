@@ -40,6 +40,8 @@ class Resumable : public std::enable_shared_from_this<Resumable> {
       return true;
     } catch (const NeedsDisk&) {
       RunIn(services_.disk, /*is_short=*/true);
+    } catch (const NeedsTime&) {
+      AwaitTime();
     } catch (const TooLongForInline&) {
       OnLong();
     } catch (const Wait& wait) {
@@ -65,6 +67,7 @@ class Resumable : public std::enable_shared_from_this<Resumable> {
   static constexpr int kMaxFreshWaits = 8;
 
   void Park(const Wait& wait);
+  void AwaitTime();
   void CreateCollection();
 
   Clock::time_point resumed_at_ = kNoDeadline;  // From its last wait.

@@ -9,6 +9,7 @@ from harness import wait_until
 from job_tools import make_leader
 from monitoring.test_web import get, start_with_http
 from raw_wire import Raw
+from refusals import refused
 from replica_tools import shift_clock
 from replication.test_clocks import DAY, date_of_a_write_at_waking, write
 from statement_tools import AS_JOB, ROWS, SMALL_ATOMIC, load
@@ -166,3 +167,14 @@ def test_a_date_needs_a_majority_and_other_reads_do_not(members):
         assert len(connection.command(read | {"pipeline": []}, "shop")["cursor"]["firstBatch"]) == 1
         lost[0].start()
         wait_until(lambda: connection.command(read | {"pipeline": NOW}, "shop")["ok"], "the time")
+
+
+def test_a_validators_now_judges_writes_in_and_outside_transactions(members):
+    shop = members.client.shop
+    checked = shop.create_collection("checked", validator={"$expr": {"$lte": ["$saved", "$$NOW"]}})
+    with members.client.start_session() as session, session.start_transaction():
+        checked.insert_one({"saved": datetime.datetime(2020, 1, 1)}, session=session)
+        checked.update_one({}, SAVE, session=session)
+    with refused(121):
+        checked.insert_one({"saved": datetime.datetime(9000, 1, 1)})
+    assert checked.count_documents({}) == 1
