@@ -10,6 +10,7 @@
 #include "base/last_key.h"
 #include "engine/lz4_format.h"
 #include "engine/table_format.h"
+#include "runtime/task.h"
 
 namespace underway::engine {
 namespace {
@@ -21,8 +22,14 @@ constexpr uint64_t kBlocksPerTrial = 32;
 constexpr size_t kToleratedPercent = 115;
 // The library takes a third of a build's time, and the next compaction of an index uses it anyway.
 constexpr size_t kToleratedPercentByTags = 150;
+constexpr double kSlowDiskBytes = 128 << 20;  // In a second. Two cores fill a slower one.
 
 }  // namespace
+
+bool DiskIsSlow() {
+  const runtime::Task* task = runtime::Task::Current();
+  return task != nullptr && task->scheduler().disk_rate(runtime::kWrite) <= kSlowDiskBytes;
+}
 
 void AppendLz4ByTags(std::string_view block, std::span<const uint32_t> tags, ByteBuffer& out) {
   const size_t start = out.size();
@@ -71,7 +78,8 @@ void BlockCompressor::Append(std::string_view block, std::span<const uint32_t> p
   const size_t own_bytes = out.size() - start;
   out.resize(start);
   AppendByLibrary(block, out);
-  const size_t tolerated = way_ == AppendLz4ByTags ? kToleratedPercentByTags : kToleratedPercent;
+  const size_t tolerated =
+      way_ == AppendLz4ByTags && !DiskIsSlow() ? kToleratedPercentByTags : kToleratedPercent;
   by_places_ = own_bytes * 100 <= (out.size() - start) * tolerated;
 }
 

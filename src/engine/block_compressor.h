@@ -27,6 +27,9 @@ inline bool IsSized(std::string_view value) {
   return value.size() > sizeof(uint32_t) && Load<uint32_t>(value.data()) == value.size();
 }
 
+// Whether this thread's task writes to a disk so slow that fewer bytes are worth more time.
+bool DiskIsSlow();
+
 class BlockCompressor {
  public:
   using Way = void (*)(std::string_view, std::span<const uint32_t>, ByteBuffer&);

@@ -9,7 +9,7 @@
 #include "base/check.h"
 #include "base/coding.h"
 #include "engine/paced_files.h"
-#include "runtime/task.h"
+#include "sort/planes.h"
 #include "store/cursor.h"
 
 namespace underway::sort {
@@ -22,7 +22,9 @@ constexpr size_t kMaxSizesBytes = 15;  // Three varints.
 // tables that they came from. With no compression a migration would pass its peak of 2.5 times the
 // collection.
 constexpr int kAcceleration = 8;
-constexpr double kSlowDiskBytes = 128 << 20;  // In a second. Two cores fill a slower one.
+// On a slow disk, a build's blocks are stored as planes while those take no more than this.
+constexpr size_t kPlanesPercentOfZstd = 115;
+constexpr uint64_t kBlocksPerTrial = 32;
 constexpr size_t kAppendBytes = 256 << 10;
 constexpr size_t kBoundBytes = 64;           // Of a key in Segment::keys, which checkpoints hold.
 constexpr size_t kMostSeparatorBytes = 256;  // So the index is under 1% of the data.
@@ -35,14 +37,18 @@ bool Decompress(std::string_view stored, char* raw, size_t size) {
   if (stored.size() >= sizeof(uint32_t) && Load<uint32_t>(stored.data()) == ZSTD_MAGICNUMBER) {
     return ZSTD_decompress(raw, size, stored.data(), stored.size()) == size;
   }
+  if (stored.starts_with(kPlanesMark)) return ReadPlanes(stored, raw, size);
   const int wanted = static_cast<int>(size);
   return LZ4_decompress_safe(stored.data(), raw, static_cast<int>(stored.size()), wanted) == wanted;
 }
 
-// Then fewer bytes are worth more time.
-bool DiskIsSlow() {
-  const runtime::Task* task = runtime::Task::Current();
-  return task != nullptr && task->scheduler().disk_rate(runtime::kWrite) <= kSlowDiskBytes;
+// Onto `out`. As large as `raw` if that does not shrink.
+void AppendZstd(std::string_view raw, ByteBuffer& out) {
+  const size_t start = out.size();
+  out.resize(start + raw.size());
+  const size_t size = ZSTD_compress(out.data() + start, raw.size(), raw.data(), raw.size(),
+                                    /*compressionLevel=*/1);
+  if (ZSTD_isError(size) == 0) out.resize(start + size);
 }
 
 }  // namespace
@@ -61,7 +67,7 @@ std::vector<std::string> SegmentFiles::List() const {
 
 SegmentWriter::SegmentWriter(const SegmentFiles& files, bool hold)
     : segment_{.id = Load<uint64_t>(RandomBytes(sizeof(uint64_t)).data())},
-      compress_(files.compress || DiskIsSlow()),
+      compress_(files.compress),
       block_(kBlockBytes + kPaddingBytes, '\0'),
       compressor_(engine::AppendLz4ByFields, kAcceleration) {
   output_.assign(kFileHeader);
@@ -97,20 +103,20 @@ void SegmentWriter::Add(PaddedKey padded, std::string_view value) {
 
 void SegmentWriter::EndBlock() {
   if (filled_ == 0) return;
-  WriteBlock({block_.data(), filled_});
+  WriteBlock({block_.data(), filled_}, /*data=*/true);
   segment_.raw_bytes += filled_;
   segment_.block_bytes = std::max<uint64_t>(segment_.block_bytes, filled_);
   filled_ = 0;
   documents_.clear();
 }
 
-void SegmentWriter::WriteBlock(std::string_view raw) {
+void SegmentWriter::WriteBlock(std::string_view raw, bool data) {
   const uint64_t offset = file_bytes();
   const size_t header = output_.size();
   const size_t start = header + kBlockHeaderBytes;
   output_.resize(start);
-  if (compress_) Compress(raw);
-  if (!compress_ || output_.size() - start >= raw.size()) {
+  if (data) Compress(raw);
+  if (output_.size() == start || output_.size() - start >= raw.size()) {
     output_.resize(start);
     output_.append(raw);
   }
@@ -121,14 +127,22 @@ void SegmentWriter::WriteBlock(std::string_view raw) {
   if (output_.size() >= kAppendBytes) Append();
 }
 
-// Onto the output.
+// Onto the output, or not at all. For index entries on a fast disk, even planes take more time than
+// the kernel saves (journal/design/build-work.md).
 void SegmentWriter::Compress(std::string_view raw) {
-  if (!DiskIsSlow()) return compressor_.Append(raw, documents_, output_);
+  if (!engine::DiskIsSlow()) {
+    if (compress_) compressor_.Append(raw, documents_, output_);
+    return;
+  }
   const size_t start = output_.size();
-  output_.resize(start + raw.size());
-  const size_t size = ZSTD_compress(output_.data() + start, raw.size(), raw.data(), raw.size(),
-                                    /*compressionLevel=*/1);
-  if (ZSTD_isError(size) == 0) output_.resize(start + size);
+  if (!compress_ && blocks_++ % kBlocksPerTrial == 0) {
+    AppendZstd(raw, output_);
+    const size_t bound = (output_.size() - start) * kPlanesPercentOfZstd / 100;
+    output_.resize(start);
+    by_planes_ = AppendPlanes(raw, output_) && output_.size() - start <= bound;
+    output_.resize(start);
+  }
+  if (!by_planes_ || !AppendPlanes(raw, output_)) AppendZstd(raw, output_);
 }
 
 void SegmentWriter::Append() {
@@ -144,8 +158,7 @@ Segment SegmentWriter::Finish() {
   const std::string_view last = last_key_.view();
   segment_.keys.end =
       last.size() <= kBoundBytes ? Successor(last) : store::PrefixEnd(last.substr(0, kBoundBytes));
-  compress_ = false;
-  WriteBlock(index_);
+  WriteBlock(index_, /*data=*/false);
   Append();
   if (file_) {
     file_->Finish();

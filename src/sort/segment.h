@@ -2,7 +2,7 @@
 //
 //   "UWRN", version (4 bytes); data blocks; one index block
 //   block: stored size (4), raw size (4), checksum (8), bytes. If the sizes differ they are a
-//          zstd frame, or else LZ4, which cannot begin with zstd's magic number
+//          zstd frame, planes (planes.h), or else LZ4, which cannot begin as either does
 //   entry: varint sizes of the shared prefix, the rest of the key and the value; then those two
 //   index: for each data block, a key that separates it from the one before, and its offset. A
 //          block whose separator is long is left out, and is reached through the one before
@@ -56,7 +56,7 @@ class DamagedSegment : public Error {
 struct SegmentFiles {
   engine::Files& files;
   std::string owner;
-  bool compress = false;
+  bool compress = false;  // They hold documents. Others are compressed only on a slow disk.
 
   std::string Name(uint64_t id) const;
   // The names of all that exist.
@@ -77,12 +77,14 @@ class SegmentWriter {
 
  private:
   void EndBlock();
-  void WriteBlock(std::string_view raw);
+  void WriteBlock(std::string_view raw, bool data);
   void Compress(std::string_view raw);
   void Append();
 
   Segment segment_;
   bool compress_;
+  uint64_t blocks_ = 0;
+  bool by_planes_ = false;
   std::optional<engine::FileWriter> file_;
   HeldFile held_;  // Without a file.
   uint64_t appended_ = 0;

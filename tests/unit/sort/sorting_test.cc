@@ -10,6 +10,7 @@
 #include "bson/key.h"
 #include "runtime/task.h"
 #include "sort/merger.h"
+#include "sort/planes.h"
 #include "sort/scan_buffers.h"
 #include "sort/sort_buffer.h"
 #include "support/temp_dir.h"
@@ -251,11 +252,7 @@ TEST_P(RunTest, FindsADamagedByteAnywhereAndAShortOrMissingFile) {
   EXPECT_THROW(Read(runs), DamagedSegment);
 }
 
-TEST_P(RunTest, IsCompressedHarderOnALimitedDisk) {
-  std::mt19937 random(5);
-  Map entries;
-  while (entries.size() < 20'000) entries[RandomKey(random) + "!"] = std::to_string(random());
-  const sort::Run usual = Write(entries);
+sort::Run OnALimitedDisk(const std::function<sort::Run()>& write) {
   runtime::Machine machine;
   machine.disk[runtime::kWrite].bytes = 1e8;
   runtime::Scheduler scheduler([=] { return machine; });
@@ -265,9 +262,54 @@ TEST_P(RunTest, IsCompressedHarderOnALimitedDisk) {
     metrics::table_reads.Add();
     runtime::Yield();
   }
-  const sort::Run limited = Write(entries);
+  return write();
+}
+
+TEST_P(RunTest, IsCompressedHarderOnALimitedDisk) {
+  std::mt19937 random(5);
+  Map entries;
+  while (entries.size() < 20'000) entries[RandomKey(random) + "!"] = std::to_string(random());
+  const sort::Run usual = Write(entries);
+  const sort::Run limited = OnALimitedDisk([&] { return Write(entries); });
   EXPECT_LT(limited.segments[0].index_offset, usual.segments[0].index_offset * 9 / 10);
   EXPECT_EQ(Read({limited}), Read({usual}));
+}
+
+TEST(Planes, GiveBackAnyBlockOfShortEntries) {
+  std::mt19937 random(6);
+  for (int round = 0; round < 300; ++round) {
+    const unsigned longest = round % 3 == 0 ? 127 : round % 20;
+    const unsigned range = 1U << round % 9;
+    const unsigned least = random() % (257 - range);
+    std::string block;
+    for (unsigned entries = 1 + random() % 200; entries > 0; --entries) {
+      const std::array sizes{random() % 128, random() % (longest + 1), random() % (longest + 1)};
+      for (const auto size : sizes) block += static_cast<char>(size);
+      for (size_t i = 0; i < sizes[1] + sizes[2]; ++i) {
+        block += static_cast<char>(least + random() % range);
+      }
+    }
+    ByteBuffer stored;
+    ASSERT_TRUE(AppendPlanes(block, stored));
+    stored.reserve(stored.size() + kPaddingBytes);
+    std::string read(block.size(), '\0');
+    ASSERT_TRUE(ReadPlanes(stored.view(), read.data(), read.size()));
+    ASSERT_EQ(read, block);
+    EXPECT_FALSE(ReadPlanes(stored.view(), read.data(), read.size() - 1));
+  }
+}
+
+TEST_P(RunTest, EntriesThatEndAlikeTakeLittleMoreThanTheirVaryingBits) {
+  std::mt19937 random(7);
+  Map entries;
+  while (entries.size() < 20'000) {
+    std::string key = "firm";
+    PutBigEndian32(key, random() >> 4);
+    entries[key + fmt::format("number-100{:04}", random() % 10'000)] = "hint";
+  }
+  const sort::Run run = OnALimitedDisk([&] { return Write(entries); });
+  EXPECT_EQ(run.segments[0].index_offset < entries.size() * 5, !GetParam());
+  EXPECT_EQ(Read({run}), decltype(Read({run}))(entries.begin(), entries.end()));
 }
 
 TEST_P(RunTest, SplitsEvenlyWhenOneValueHasMostEntries) {
