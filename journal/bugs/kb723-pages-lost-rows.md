@@ -30,6 +30,6 @@ In a turn in place, which cannot read old versions, the marks come from the new 
 
 **Cost.** During a build, a write that changes an indexed array or subdocument makes its old keys once more. A migration no longer clears an index's marks. A replacement does.
 
-**What is still open.** The log carries old fields only up to 1 KiB. A member in its turn in place therefore misses a larger version that it never saw whole: one from before the turn, for a build that began in the
-turn, or one that a patch both made and removed. `tests/known/test_differing_marks.py` shows the first. The old copy is gone by then, so the leader would have to log the marks in a new kind of record. That was not built.
+**The last case.** The log carries old fields only up to 1 KiB. A member in its turn in place therefore misses a larger version that it never saw whole: one from before the turn, for a build that began in the
+turn, or one that a patch both made and removed. The old copy is gone by then, so since 0.7.0 [the leader logs the marks](../design/shared-marks.md). `test_shared_marks.py` has the test.
 Later finds are [KB1688](kb1688-cluster-marks-after-a-reversal.md), [KB1689](kb1689-dropped-pieces-marked-only-built-indexes.md) and [KB1690](kb1690-marks-that-differed-under-0-6-0.md).

@@ -26,6 +26,6 @@ that the model runs instead. So no query fails that worked before. Groups come o
 
 **What failed.** The first version added a union whose branches go by size only beside the union whose branches do not. The latter can be pruned, and a `$or` then read 20,000 keys for one result.
 
-**What remains.** An index's multikey marks depend on its history. They now follow from the log alone, with [one exception](../bugs/kb723-pages-lost-rows.md) in a turn in place.
+**What remains.** An index's multikey marks depend on its history. They nearly always follow from the log alone, and members [share the rest](shared-marks.md).
 
 **Checks.** A property test runs every candidate and requires that its keys rise. An independent, model-run check compared 20,880 random pages of 3,480 queries on three members, in both formats, and found no difference.

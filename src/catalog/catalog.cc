@@ -42,6 +42,11 @@ const Index* Collection::FindIndex(IndexId index) const {
   return nullptr;
 }
 
+uint32_t Marks::Of(IndexId index) const {
+  const auto found = indexes.find(index);
+  return found == indexes.end() ? 0 : found->second;
+}
+
 void Catalog::Put(const std::shared_ptr<const Collection>& collection) {
   if (const Collection* old = Find(collection->ns)) indexes_digest -= DigestOf(*old);
   indexes_digest += DigestOf(*collection);

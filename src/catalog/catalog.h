@@ -134,6 +134,17 @@ struct Job {
   bool running() const { return state == JobState::kRunning; }
 };
 
+// What some member has seen in a collection's keys: see index/marks.h. Each member plans with these
+// beside its own, so that all give one order whatever versions of documents each has met.
+struct Marks {
+  bool empty() const { return indexes.empty() && cluster_paths.empty(); }
+  uint32_t Of(IndexId index) const;
+
+  CollectionId collection = 0;
+  std::map<IndexId, uint32_t> indexes;
+  std::set<std::string> cluster_paths;  // Those that have held an array while they clustered it.
+};
+
 // Copies share what they have in common, so a change costs the same among any number of
 // collections, and an unchanged collection keeps its address.
 struct Catalog {
@@ -146,8 +157,10 @@ struct Catalog {
       views;              // {viewOn, pipeline}, by an ns that no collection has.
   Format default_format;  // Of new collections.
   PersistentMap<std::string, WriteBlock> write_blocks;  // By name.
-  std::map<MemberId, uint64_t> verifications;           // How often each member has been verified.
-  std::set<MemberId> aside;  // Who may stop serving, to migrate in place.
+  // They only grow. They are no part of a Collection, since its change makes writers start again.
+  PersistentMap<CollectionId, Marks> marks;
+  std::map<MemberId, uint64_t> verifications;  // How often each member has been verified.
+  std::set<MemberId> aside;                    // Who may stop serving, to migrate in place.
   // Reserved names that an earlier release gave out, and whose collections were dropped. They may
   // be used again, since mongorestore drops a collection before it restores it.
   std::set<std::string> kept_names;
@@ -173,7 +186,8 @@ std::string Encode(const Catalog& catalog);
 Catalog Decode(std::string_view bytes);
 
 // The same in parts, so that storing a change costs only as much as the change. Each collection,
-// view, job, user and write block is a part, and the rest is the head, which Decode reads too.
+// view, job, user, write block and Marks is a part, and the rest is the head, which Decode reads
+// too.
 std::string EncodeHead(const Catalog& catalog);
 bool IsHead(std::string_view bytes);
 using PartSink = std::function<void(const std::string& key, std::optional<std::string_view> bytes)>;

@@ -166,6 +166,29 @@ class Editor {
     Put(std::move(collection));
   }
 
+  void operator()(const AddMarks& change) {
+    for (const auto& [ns, added] : change.by_ns) {
+      const Collection* collection = catalog_.Find(ns);
+      if (collection == nullptr || collection->id != added.collection) continue;
+      const Marks* old = catalog_.marks.Find(collection->id);
+      Marks marks = old != nullptr ? *old : Marks{collection->id};
+      bool grows = false;
+      for (const auto& [index, bits] : added.indexes) {
+        if (collection->FindIndex(index) == nullptr || (bits & ~marks.Of(index)) == 0) continue;
+        marks.indexes[index] |= bits;
+        grows = true;
+      }
+      for (const std::string& path : added.cluster_paths) {
+        grows |= marks.cluster_paths.insert(path).second;
+      }
+      if (!grows) continue;
+      // No id is used again, so those of dropped indexes do no harm until then.
+      std::erase_if(marks.indexes, [&](auto& each) { return !collection->FindIndex(each.first); });
+      catalog_.marks.Put(collection->id, std::move(marks));
+      result.changed = true;
+    }
+  }
+
   void operator()(const SetWriteBlock& change) {
     const auto before = catalog_.write_blocks;
     const WriteBlock* old = before.Find(change.name);
@@ -206,6 +229,7 @@ class Editor {
       const Job* job = catalog_.FindJob(id);
       if (job != nullptr && job->running()) Abort(GetJob(id), "the collection was dropped");
     }
+    catalog_.marks.Erase(collection->id);
     catalog_.Erase(change.ns);
     result.changed = true;
   }

@@ -164,12 +164,17 @@ struct SetUsers {
   std::vector<SetUser> changes;
 };
 
+// Joins these to Catalog::marks, but for what has been renamed or dropped. It needs set version 9.
+struct AddMarks {
+  std::map<std::string, Marks> by_ns;
+};
+
 // The order is stored in logs: add only at the end.
 using Change = std::variant<CreateCollection, DropCollection, DropDatabase, StartBuild, DropIndexes,
                             HideIndex, StartMigration, Vote, LapseVotes, AssignSlots, Enforce,
                             CommitJob, AbortJob, ControlJob, SetDefaultFormat, SetUser,
                             ReplaceIndex, ForgetRetired, SetUniqueness, SetExpiry, SetOptions,
-                            SetView, RenameCollection, SetWriteBlock, SetAside, SetUsers>;
+                            SetView, RenameCollection, SetWriteBlock, SetAside, SetUsers, AddMarks>;
 
 // What `change` does to users. The result borrows it.
 std::span<const SetUser> UserChangesIn(const Change& change);

@@ -72,12 +72,21 @@ void Fields(Job& job, auto&& field) {
   field("unanswered", job.unanswered);
 }
 
+void Fields(Marks& marks, auto&& field) {
+  field("collection", marks.collection);
+  field("indexes", marks.indexes);
+  field("clusterPaths", marks.cluster_paths);
+}
+
+void Fields(AddMarks& change, auto&& field) { field("marks", change.by_ns); }
+
 void Fields(Catalog& catalog, auto&& field) {
   field("collections", catalog.collections);
   field("jobs", catalog.jobs);
   field("users", catalog.users);
   field("views", catalog.views);
   field("writeBlocks", catalog.write_blocks);
+  field("marks", catalog.marks);
   field("defaultFormat", catalog.default_format);
   field("verifications", catalog.verifications);
   field("aside", catalog.aside);
@@ -235,6 +244,7 @@ constexpr int32_t kHeadVersion = 2;  // Of a catalog without its parts.
 // The first byte of a part's key.
 constexpr char kCollectionPart = 'c';
 constexpr char kJobPart = 'j';
+constexpr char kMarksPart = 'm';
 constexpr char kUserPart = 'u';
 constexpr char kViewPart = 'v';
 constexpr char kWriteBlockPart = 'w';
@@ -280,6 +290,7 @@ std::string EncodeHead(const Catalog& catalog) {
   head.users = {};
   head.views = {};
   head.write_blocks = {};
+  head.marks = {};
   return bson::EncodeRecord(head, kHeadVersion).Release();
 }
 
@@ -292,6 +303,8 @@ void EncodeParts(const Catalog& before, const Catalog& after, const PartSink& si
                 [](const auto& collection) { return bson::EncodeRecord(*collection, kVersion); });
   EncodeChanged(kJobPart, before.jobs, after.jobs, sink,
                 [](const Job& job) { return bson::EncodeRecord(job, kVersion); });
+  EncodeChanged(kMarksPart, before.marks, after.marks, sink,
+                [](const Marks& marks) { return bson::EncodeRecord(marks, kVersion); });
   EncodeChanged(kUserPart, before.users, after.users, sink, std::identity());
   EncodeChanged(kViewPart, before.views, after.views, sink, std::identity());
   EncodeChanged(kWriteBlockPart, before.write_blocks, after.write_blocks, sink,
@@ -308,6 +321,9 @@ void DecodePart(std::string_view key, std::string_view bytes, Catalog& catalog) 
   } else if (key.starts_with(kWriteBlockPart)) {
     const auto block = bson::DecodeRecord<WriteBlock>(bytes, kVersion, "a write block");
     catalog.write_blocks.Put(block.name, block);
+  } else if (key.starts_with(kMarksPart)) {
+    const auto marks = bson::DecodeRecord<Marks>(bytes, kVersion, "a collection's marks");
+    catalog.marks.Put(marks.collection, marks);
   } else if (key.starts_with(kUserPart) || key.starts_with(kViewPart)) {
     auto& records = key.starts_with(kUserPart) ? catalog.users : catalog.views;
     records.Put(std::string(key.substr(1)),

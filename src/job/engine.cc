@@ -20,6 +20,7 @@
 #include "job/offenders.h"
 #include "job/runner.h"
 #include "replica/replica.h"
+#include "write/mark_sharing.h"
 #include "write/writer.h"
 
 namespace underway::job {
@@ -307,7 +308,7 @@ class Engine::Parts {
   }
 
   void Receive(const MemberId& from, std::string_view note) {
-    if (note == effect::kPinRequest) return;
+    if (note == effect::kPinRequest || note.starts_with(write::kMarksNote)) return;
     if (catalog::JobId build = 0;
         note.starts_with(kAnswerNote) &&
         absl::SimpleAtoi(std::string(note.substr(kAnswerNote.size())), &build)) {

@@ -2,7 +2,9 @@
 //
 // Invariant: an index is marked by every version of a document that existed since its build began
 // in the log, whenever this member built or migrated it, and however it divided the log into steps.
-// A version that is gone before a target sees it marks a record of the store instead.
+// A version that is gone before a target sees it marks a record of the store instead. Where a
+// member cannot know a version, as in its turn in place, write/mark_sharing.h brings it the others'
+// marks.
 #include <algorithm>
 #include <bit>
 

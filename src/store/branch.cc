@@ -40,7 +40,8 @@ void Branch::AddCollection(const CollectionView& later, catalog::CollectionId id
   Layout layout = Finished(collection.layout);
   for (Target& target : layout.live.targets) target.prefix.id = unused_prefix_++;
   schema->Put(std::make_shared<CollectionSchema>(std::move(definition), std::move(layout),
-                                                 *base_->database_, nullptr, MultikeyBits()));
+                                                 *schema->catalog, *base_->database_, nullptr,
+                                                 MultikeyBits()));
   Publish(std::move(schema), view_->totals_);
 }
 
@@ -48,8 +49,8 @@ void Branch::Write(catalog::CollectionId id, std::span<const Change> changes) {
   const auto rebind = [&](const MultikeyBits& added) {
     const CollectionSchema& old = *view_->schema_->Find(id);
     auto schema = std::make_shared<Schema>(*view_->schema_);
-    schema->Put(std::make_shared<CollectionSchema>(old.definition, Finished(old.layout),
-                                                   *base_->database_, &old, added));
+    schema->Put(std::make_shared<CollectionSchema>(
+        old.definition, Finished(old.layout), *schema->catalog, *base_->database_, &old, added));
     return schema;
   };
   if (const Layout& layout = view_->FindCollection(id)->layout();

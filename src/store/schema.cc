@@ -78,8 +78,9 @@ uint64_t CollectionSchema::NewVersion() {
 }
 
 CollectionSchema::CollectionSchema(std::shared_ptr<const catalog::Collection> definition_in,
-                                   Layout layout_in, const Database& database,
-                                   const CollectionSchema* earlier, const MultikeyBits& added)
+                                   Layout layout_in, const catalog::Catalog& catalog,
+                                   const Database& database, const CollectionSchema* earlier,
+                                   const MultikeyBits& added)
     : definition(std::move(definition_in)),
       layout(std::move(layout_in)),
       desired{.format = definition->format, .max_cluster_bytes = kMaxClusterBytes},
@@ -103,16 +104,15 @@ CollectionSchema::CollectionSchema(std::shared_ptr<const catalog::Collection> de
     }
   };
   bind_copy(layout.live, true);
-  // See Step::RecordMarks.
-  if (earlier != nullptr && earlier->definition->format != definition->format &&
-      targets.front().multikey != 0) {
-    targets.front().multikey = ReadMultikey(database, targets.front().target.prefix);
-  }
+  static const catalog::Marks none;
+  const catalog::Marks* const found = catalog.marks.Find(definition->id);
+  const catalog::Marks& logged = found != nullptr ? *found : none;
   const auto add = [&](const catalog::Index& index) {
     const auto bound = std::ranges::find(targets, index.id,
                                          [](const BoundTarget& each) { return each.target.index; });
     if (bound == targets.end() || bound->target.mode != Mode::kDirect) return;
-    complete.push_back({&index, bound->target.prefix, bound->multikey | KeptMarks(index.id),
+    complete.push_back({&index, bound->target.prefix,
+                        bound->multikey | KeptMarks(index.id) | logged.Of(index.id),
                         bound->function->generator()});
     if (index.state == catalog::IndexState::kCommitted) ready.push_back(complete.back());
   };
@@ -120,8 +120,26 @@ CollectionSchema::CollectionSchema(std::shared_ptr<const catalog::Collection> de
   std::ranges::for_each(definition->retired, add);
   if (layout.next) bind_copy(*layout.next, false);
   cluster_multikey = targets.front().multikey != 0 ||
+                     logged.cluster_paths.contains(layout.live.format.cluster_by) ||
                      (layout.live.format == desired.format && KeptMarks(kClusterMarks) != 0);
+  ListUnloggedMarks(logged);
   ListUnfed(earlier);
+}
+
+void CollectionSchema::ListUnloggedMarks(const catalog::Marks& logged) {
+  unlogged_marks.collection = definition->id;
+  const auto add_index = [&](catalog::IndexId index, uint32_t bits) {
+    if (definition->FindIndex(index) == nullptr || (bits & ~logged.Of(index)) == 0) return;
+    unlogged_marks.indexes[index] |= bits;
+  };
+  for (const IndexView& index : complete) add_index(index.definition->id, index.multikey);
+  for (const auto& [index, bits] : kept_marks) add_index(index, bits);
+  const auto add_format = [&](const catalog::Format& format, bool is_marked) {
+    if (is_marked && format.version == 2 && !logged.cluster_paths.contains(format.cluster_by))
+      unlogged_marks.cluster_paths.insert(format.cluster_by);
+  };
+  add_format(layout.live.format, cluster_multikey);
+  add_format(desired.format, KeptMarks(kClusterMarks) != 0);
 }
 
 uint32_t CollectionSchema::KeptMarks(catalog::IndexId index) const {
@@ -176,6 +194,8 @@ void Schema::Put(const std::shared_ptr<const CollectionSchema>& collection) {
   } else {
     with_unbounded_copy.Erase(definition.id);
   }
+  with_unlogged_marks.Erase(definition.id);
+  if (!collection->unlogged_marks.empty()) with_unlogged_marks.Put(definition.id, {});
 }
 
 void Schema::Erase(catalog::CollectionId id) {
@@ -186,6 +206,7 @@ void Schema::Erase(catalog::CollectionId id) {
   collections.Erase(id);
   unfinished.Erase(id);
   with_unbounded_copy.Erase(id);
+  with_unlogged_marks.Erase(id);
 }
 
 const CollectionSchema* Schema::Find(catalog::CollectionId id) const {
@@ -226,7 +247,7 @@ std::shared_ptr<const Snapshot> LoadSnapshot(const std::shared_ptr<Database>& da
     const std::optional<std::string> layout = read(records::LayoutKey(definition->id));
     if (!layout) Fail(Code::kDataCorruptionDetected, "the store has no layout for {}", ns);
     schema->Put(std::make_shared<CollectionSchema>(definition, records::DecodeLayout(*layout),
-                                                   *database, nullptr, MultikeyBits()));
+                                                   *catalog, *database, nullptr, MultikeyBits()));
     const std::optional<std::string> stored = read(records::TotalsKey(definition->id));
     if (stored) totals.Put(definition->id, records::DecodeTotals(*stored));
   }

@@ -31,8 +31,8 @@ struct Unfed {
 struct CollectionSchema {
   // Reuses what it can of `earlier`. The other multikey bits are `added`, or read from `database`.
   CollectionSchema(std::shared_ptr<const catalog::Collection> definition, Layout layout,
-                   const Database& database, const CollectionSchema* earlier,
-                   const MultikeyBits& added);
+                   const catalog::Catalog& catalog, const Database& database,
+                   const CollectionSchema* earlier, const MultikeyBits& added);
 
   uint32_t KeptMarks(catalog::IndexId index) const;
   bool HasJob() const { return layout.next || !unfed.empty() || ready.size() != complete.size(); }
@@ -44,6 +44,7 @@ struct CollectionSchema {
   std::vector<IndexView> ready;
   // Multikey bits that count beside the targets' own, and outlast them. See batch_marks.cc.
   std::map<catalog::IndexId, uint32_t> kept_marks;
+  catalog::Marks unlogged_marks;  // Those of this member that the catalog lacks.
   std::vector<Unfed> unfed;
   Copy desired;  // Without targets.
   bool cluster_multikey = false;
@@ -52,6 +53,7 @@ struct CollectionSchema {
 
  private:
   static uint64_t NewVersion();
+  void ListUnloggedMarks(const catalog::Marks& logged);
   void ListUnfed(const CollectionSchema* earlier);
 };
 
@@ -79,6 +81,7 @@ struct Schema {
   PersistentMap<catalog::CollectionId, std::shared_ptr<const CollectionSchema>> collections;
   PersistentMap<catalog::CollectionId, std::monostate> unfinished;
   PersistentMap<catalog::CollectionId, std::monostate> with_unbounded_copy;
+  PersistentMap<catalog::CollectionId, std::monostate> with_unlogged_marks;
   PersistentMap<uint32_t, catalog::CollectionId> owners;  // By the id of a target's prefix.
   PersistentMap<uint32_t, std::monostate> buffering;      // Likewise: the targets in buffer mode.
 };

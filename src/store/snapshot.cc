@@ -262,6 +262,16 @@ Snapshot::Views Snapshot::unfinished() const {
   return views;
 }
 
+std::map<std::string, catalog::Marks> Snapshot::UnloggedMarks(size_t most) const {
+  std::map<std::string, catalog::Marks> marks;
+  for (const auto& [id, nothing] : schema_->with_unlogged_marks) {
+    if (marks.size() == most) break;
+    const CollectionSchema& collection = *schema_->Find(id);
+    marks.emplace(collection.definition->ns, collection.unlogged_marks);
+  }
+  return marks;
+}
+
 catalog::CollectionId Snapshot::LastUnboundedCopy() const {
   catalog::CollectionId last = 0;
   for (const auto& [id, nothing] : schema_->with_unbounded_copy) last = id;

@@ -42,17 +42,6 @@ void DropObsoleteIndexes(const catalog::Collection& definition, Layout& layout) 
   if (layout.next) std::erase_if(layout.next->targets, obsolete);
 }
 
-// Whether a document lies under ArrayClusterKey(), or may come to without marking the copy again,
-// as those of a large change do whose pieces are already here.
-bool NeedsClusterMark(const CollectionView& collection) {
-  const Layout& layout = collection.layout();
-  return layout.deferral || layout.partial ||
-         Cursor(collection.snapshot(), Family::kSessions, records::kPieceBase, {},
-                Direction::kForward, Access::kCached)
-             .Valid() ||
-         collection.ScanDocuments(KeyRange::Within(ArrayClusterKey())).Valid();
-}
-
 }  // namespace
 
 bool Step::begun_writing() const { return edits_->begun_writing; }
@@ -173,15 +162,6 @@ void Step::RecordMarks(catalog::CollectionId collection) {
       batch_->KeepMarks(*known, index.definition->id, index.multikey);
     }
   }
-  // A format that is wanted again forgets the arrays that are gone, as on a member that had left
-  // it.
-  const bool wanted_again = definition && definition->format != known->definition->format &&
-                            definition->format == known->layout.live.format;
-  const BoundTarget& documents = known->targets.front();
-  if (wanted_again && documents.multikey != 0 && edits_->totals.empty() &&
-      !NeedsClusterMark(*before_->FindCollection(collection))) {
-    batch_->Set(documents.target.prefix, MultikeyKey(0), std::nullopt);
-  }
 }
 
 void Step::RecordCatalog() {
@@ -225,10 +205,14 @@ std::shared_ptr<const Schema> Step::NextSchema() const {
   for (const auto& [target, bits] : edits_->multikey) {
     if (const auto* owner = earlier.owners.Find(target.id)) changed.insert(*owner);
   }
+  decltype(catalog::Catalog::marks)::Diff(earlier.catalog->marks, schema->catalog->marks,
+                                          [&](catalog::CollectionId id, const auto* /*old*/,
+                                              const auto* /*now*/) { changed.insert(id); });
   for (const catalog::CollectionId id : changed) {
     if (const auto definition = DefinitionOf(id)) {
-      schema->Put(std::make_shared<CollectionSchema>(definition, layout(id), *before_->database_,
-                                                     earlier.Find(id), edits_->multikey));
+      schema->Put(std::make_shared<CollectionSchema>(definition, layout(id), *schema->catalog,
+                                                     *before_->database_, earlier.Find(id),
+                                                     edits_->multikey));
     } else {
       schema->Erase(id);
     }

@@ -7,6 +7,7 @@
 #include "runtime/fair_queue.h"
 #include "runtime/timer.h"
 #include "write/changes.h"
+#include "write/mark_sharing.h"
 #include "write/options.h"
 #include "write/rules/definition_holds.h"
 #include "write/rules/disk_room.h"
@@ -56,6 +57,7 @@ struct Services {
   DiskRoom disk_room{replica.majority_room()};
   Transactions transactions{*this};
   Pinner pinner{*this};
+  MarkSharing mark_sharing{*this};
   SmallRequests small_requests;
   // Requests begun and ended. Whatever slows a write, be it the cores, the log's disk, a link,
   // compaction or a majority's apply, keeps more of them between the two.

@@ -17,6 +17,7 @@ constexpr auto kTickInterval = std::chrono::milliseconds(500);
 void Tick(Services& services) {
   const replica::Replica& replica = services.replica;
   DropStrayPieces(services);
+  services.mark_sharing.Tell();
   const Term term = replica.WritableTerm();
   if (term == 0 || replica.RefusalToGrow()) return;
   try {

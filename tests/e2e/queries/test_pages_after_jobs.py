@@ -19,12 +19,16 @@ def six_orders(members):
     return c
 
 
-def assert_one_order(members, query=QUERY, **options):
+def orders_of(members, query, **options):
     members.wait_until_caught_up()
-    orders = [
+    return [
         wait_until(lambda m=m: [row["_id"] for row in m.client.shop.c.find(query, **options)])
         for m in members.members
     ]
+
+
+def assert_one_order(members, query=QUERY, **options):
+    orders = orders_of(members, query, **options)
     assert sorted(orders[0]) == list(range(6))
     assert orders == [orders[0]] * len(orders)
 

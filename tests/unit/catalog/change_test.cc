@@ -179,6 +179,29 @@ TEST_F(CatalogTest, UsersChangeTogetherOrNotAtAll) {
   EXPECT_EQ(catalog_.users.size(), 2);
 }
 
+TEST_F(CatalogTest, MarksOnlyGrowAndRedefineNothing) {
+  Do(StartBuild{"d.c", {Spec("a", R"({"a": 1})")}});
+  const Collection* collection = catalog_.Find("d.c");
+  const CollectionId id = collection->id;
+  const IndexId index = collection->indexes[0].id;
+  const auto add = [&](const char* ns, Marks marks) {
+    return Do(AddMarks{{{ns, std::move(marks)}}}).changed;
+  };
+  EXPECT_TRUE(add("d.c", {id, {{index, 1}}}));
+  EXPECT_TRUE(add("d.c", {id, {{index, 1U << 31}}, {"firm"}}));
+  EXPECT_EQ(parts_written_, 1);
+  EXPECT_EQ(catalog_.Find("d.c"), collection);
+  EXPECT_FALSE(add("d.c", {id, {{index, 1}}, {"firm"}}));
+  EXPECT_FALSE(add("d.c", {id, {{index + 100, 2}}}));
+  EXPECT_FALSE(add("d.c", {id + 100, {}, {"other"}}));
+
+  Do(RenameCollection{"d.c", "d.e"});
+  EXPECT_FALSE(add("d.c", {id, {{index, 2}}}));
+  EXPECT_EQ(catalog_.marks.Find(id)->Of(index), 1U << 31 | 1);
+  Do(DropDatabase{"d"});
+  EXPECT_TRUE(catalog_.marks.empty());
+}
+
 TEST_F(CatalogTest, AChangeWritesOnlyWhatItTouches) {
   for (int i = 0; i < 50; ++i) Do(StartBuild{fmt::format("d.c{}", i), {Spec("a", R"({"a": 1})")}});
   const JobId job = Build(Spec("a", R"({"a": 1})"));
