@@ -54,6 +54,7 @@ The lists below say what each design note decided.
 - [Collations](design/collations.md): Strings are replaced by ICU's sort keys, documents stay keyed by bytes, and each member rebuilds an index that another ICU made.
 - [The query planner](design/query-planner.md): Every candidate plan is complete by itself. Dominated plans are dropped and the rest count keys in step, with no plan cache.
 - [One order for each query](design/one-order.md): A repeatable race picks the order that a sort leaves open, and any plan may deliver it.
+- [Marks that the leader logs](design/shared-marks.md): Members tell the leader their marks, and all plan with the union.
 - [Query speed](design/query-speed.md): A long scan reads small pieces ahead on several threads and consumes them in order.
 - [Text indexes](design/text-indexes.md): Scores are in the entries' values, so a search is a merge in stored order, and a late member scans for the same answer.
 - [Marks, samples and windows](design/marks-samples-windows.md): An index records what it has never held, and a sample is drawn by rank.
@@ -115,6 +116,7 @@ The lists below say what each design note decided.
 ## Moving data
 
 - [A mirror reads again what has changed](design/mirror.md): Events only say what to look at, so copying, following, comparing and recovering are one mechanism.
+- [A firm that has moved](design/departed-firms.md): The old set refuses requests that name it, and every other plan gets one more condition.
 - [Pipelines that write](design/out-and-merge.md): `$out` ends in a rename, and `$merge` is a transaction, or one for each batch.
 - [What a mirror may believe about its two sets](design/mirror-witnesses.md): A count in both sets, checked on each new connection, tells a mirror that a set has gone back in time.
 - [Each set records why it refuses a mirror's data](design/who-owns-mirrored-data.md): That record changes only by compare-and-set, and MongoDB keeps a list of holds.

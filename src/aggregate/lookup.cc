@@ -244,7 +244,8 @@ class Lookup : public Stage {
     const auto plan = [&] { return OpenNested(from_, stages, inner, {}, join_paths_); };
     // Matches by chance that were handed on could not be found again: see Replan.
     if (scans_ == 0 || (parts_ != nullptr && !repeatable_)) return plan();
-    if (MayHaveJoinIndex()) {
+    // Only a plan refuses a firm that has moved, so with write blocks one is always made.
+    if (MayHaveJoinIndex() || !environment_.snapshot->catalog().write_blocks.empty()) {
       if (auto planned = plan(); planned->HasJoinIndex()) return planned;
     }
     const std::vector<Probe> probes =

@@ -15,6 +15,7 @@
 #include "expr/arena.h"
 #include "expr/text_score.h"
 #include "filter/filter.h"
+#include "query/departed.h"
 #include "store/snapshot.h"
 
 namespace underway::aggregate {
@@ -54,6 +55,21 @@ int64_t MostTaken(Specs following) {
   return 0;
 }
 
+// A $match that the plan does not run can name a firm too, as after a view's own stages. The stage
+// has been parsed.
+void RefuseDeparted(const query::Blocks& blocks, const Element& stage,
+                    const expr::Variables& variables) {
+  if (stage.name == "$match") {
+    blocks.RefuseDeparted(filter::Filter::ParseQuery(ParseMatch(stage.value), variables));
+  } else if (stage.name == "$facet") {
+    for (const Element& facet : stage.value.AsView()) {
+      for (const Element& inner : facet.value.AsView()) {
+        RefuseDeparted(blocks, inner.value.AsView().front(), variables);
+      }
+    }
+  }
+}
+
 class Chain : public Nested {
  public:
   Chain(View stages, Environment environment)
@@ -88,6 +104,10 @@ class Chain : public Nested {
       query.first_of_each = stages_.front()->FirstOfEach();
       query.sample = stages_.front()->SampleSize();
       query.reducer = stages_.front()->AsReducer();
+    }
+    if (const query::Blocks blocks = query::BlocksOn(*environment_.snapshot, ns_);
+        blocks.HasDepartures()) {
+      for (const Element& stage : Rest()) RefuseDeparted(blocks, stage, environment_.variables);
     }
     auto plan = query::Open(environment_.snapshot, ns_, query);
     plan_ = plan.get();

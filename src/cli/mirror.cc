@@ -85,6 +85,12 @@ struct ScopeOptions : EndsOptions {
     EndsOptions::AddTo(command);
     command.add_option("--db", database, "Only this database");
     command.add_option("--where", where, R"(Only the documents of one firm, such as {"firm": 42})");
+    command
+        .add_option("--key", keys, "DATABASE.COLLECTION=FIELD, if that field names the firm there")
+        ->delimiter(',')
+        ->needs("--where");
+    command.add_option("--leave", leaves, "A DATABASE.COLLECTION or a DATABASE that no firm owns")
+        ->delimiter(',');
   }
   mirror::Scope Scope() const try {
     mirror::Scope scope{.database = database};
@@ -98,7 +104,15 @@ struct ScopeOptions : EndsOptions {
     if (scope.where.empty()) {
       Fail(Code::kBadValue, R"(--where needs one equality, such as {{"firm": 42}})");
     }
-    catalog::CheckWhere(scope.where);
+    for (const std::string& key : keys) {
+      const size_t sign = key.rfind('=');
+      if (sign == std::string::npos) Fail(Code::kBadValue, "--key takes DATABASE.COLLECTION=FIELD");
+      const std::string ns = ParseNamespace(key.substr(0, sign)).Full();
+      if (!scope.keys.emplace(ns, key.substr(sign + 1)).second || leaves.contains(ns))
+        Fail(Code::kBadValue, "{} is named twice", ns);
+    }
+    std::ranges::for_each(leaves, CheckScope);
+    catalog::CheckFirm(scope);
     return scope;
   } catch (const Error& error) {
     throw CLI::ValidationError(Printable(error.what()));
@@ -106,6 +120,8 @@ struct ScopeOptions : EndsOptions {
 
   std::string database;
   std::string where;
+  std::vector<std::string> keys;
+  mirror::Leaves leaves;
 };
 
 struct ConsentOptions : ScopeOptions {
@@ -128,7 +144,7 @@ struct Check : ConsentOptions {
     command.add_flag("--no-users", no_users, "Copy no users");
   }
   bool Run() const {
-    const mirror::Options options{Scope(), !no_users, 0, consents};
+    const mirror::Options options{Scope(), !no_users, 0, consents, leaves};
     Link source(Source()), target(Target());
     for (Link* link : {&source, &target}) link->supposed_holds().emplace();
     const Plan plan = MakePlan(source, target, options, /*thorough=*/true);
@@ -155,7 +171,7 @@ struct RunMirror : Check {
         ->check(CLI::NonNegativeNumber);
   }
   bool Run() const {
-    const mirror::Options options{Scope(), !no_users, docs_per_second, consents};
+    const mirror::Options options{Scope(), !no_users, docs_per_second, consents, leaves};
     const StopSignals signals(OnHangUp::kReloadCertificates);
     std::stop_source stop;
     const std::jthread watcher([&](const std::stop_token& ended) {
@@ -218,14 +234,14 @@ struct Finish : ConsentOptions {
     const mirror::Scope scope = Scope();
     Link source(Source()), target(Target());
     ProgressDisplay display;
-    const auto pause =
-        mirror::Finish(source, target,
-                       {scope, consents, std::chrono::seconds(max_pause_seconds), ShowOn(display)});
+    const auto [pause, note] = mirror::Finish(
+        source, target,
+        {scope, consents, leaves, std::chrono::seconds(max_pause_seconds), ShowOn(display)});
     std::string message = "The copies agree. The source refuses writes, and the target takes them.";
     if (pause)
       message +=
           fmt::format(" They paused for {:.2f} s.", std::chrono::duration<double>(*pause).count());
-    return PrintDone(message);
+    return PrintDone(note.empty() ? message : message + " " + note);
   }
 
   int max_pause_seconds = 30;

@@ -46,6 +46,10 @@ class Filter {
   // `spec`.
   static Filter ParseGuarded(bson::View guard, bson::View spec, const expr::Variables& variables);
 
+  // This, for the documents that `unwanted` does not match. That narrows no plan, and `unwanted`
+  // must outlive the result.
+  Filter Except(const Filter& unwanted) const;
+
   // Throws only if a $expr fails, a regular expression exceeds its bound on work, or the current
   // Operation reaches a limit. The first two are ignored if the other conditions decide, since an
   // index might then have passed over the document.

@@ -66,8 +66,9 @@ struct Compiled {
 
 struct Node {
   Op op = Op::kAnd;
-  std::string_view path;  // dotted
-  bson::Value operand;    // of a comparison
+  bool gives_bounds = true;  // If not, a plan only tests it.
+  std::string_view path;     // dotted
+  bson::Value operand;       // of a comparison
   std::vector<Node> children;
   std::shared_ptr<const Compiled> compiled;
   // Of a comparison, a kIn or a kExpr. Null if no collation can affect it.

@@ -405,6 +405,15 @@ Filter Filter::ParseGuarded(View guard, View spec, const expr::Variables& variab
   return filter;
 }
 
+Filter Filter::Except(const Filter& unwanted) const {
+  Filter filter = *this;
+  Junction both(Op::kAnd);
+  both.Add(std::move(filter.root_));
+  both.Add({.op = Op::kNor, .gives_bounds = false, .children = {unwanted.root_}});
+  filter.root_ = both.Finish();
+  return filter;
+}
+
 void Filter::AddFields(expr::FieldSet& fields) const { AddNodeFields(root_, fields); }
 
 }  // namespace underway::filter

@@ -21,7 +21,7 @@ int64_t DeleteMatches(Link& link, const Namespace& ns, bson::View where) {
   const bson::Document batch_size = Command("batchSize", 1000).Finish();
   bson::Builder find = Command("find", ns.collection);
   find.Add("filter", where).Open("projection").Add("_id", 1).Close().AddAll(batch_size);
-  const bson::Document command = find.Add("collation", collation::SpecOf(nullptr)).Finish();
+  const bson::Document command = link.FinishRead(find.Add("collation", collation::SpecOf(nullptr)));
   int64_t deleted = 0;
   link.Retry([&] {
     client::Cursor cursor(link, ns.database, command);
@@ -29,7 +29,7 @@ int64_t DeleteMatches(Link& link, const Namespace& ns, bson::View where) {
       std::string statements;
       for (const bson::Element& row : cursor.batch()) {
         bson::Builder statement(std::move(statements));
-        statement.Open("q").AddAll(ToDocument(row)).AddAll(where).Close();
+        statement.Open("q").AddAll(ToDocument(row)).OpenArray("$and").Push(where).Close().Close();
         statements =
             statement.Add("limit", 1).Add("collation", collation::SpecOf(nullptr)).FinishBytes();
       }
@@ -50,9 +50,21 @@ int64_t DeleteFirm(Link& link, const Scope& scope, const std::vector<std::string
   int64_t deleted = 0;
   for (const auto& [name, listed] : listing) {
     if (current.contains(listed.uuid))
-      deleted += DeleteMatches(link, Namespace::Parse(name), scope.where);
+      deleted += DeleteMatches(link, Namespace::Parse(name), scope.WhereIn(name));
   }
   return deleted;
+}
+
+// Queries then need not look out for the firm's documents. An earlier release's block also learns
+// where the firm went.
+void NoteRemoval(Link& link, const std::string& new_set, WriteBlock block) {
+  if (!KnowsDepartures(link)) return;
+  block.moved_to = new_set;
+  block.emptied = std::ranges::none_of(List(link, block.scope), [&](const auto& entry) {
+    return !entry.second.is_view &&
+           link.HasMatch(Namespace::Parse(entry.first), block.scope.WhereIn(entry.first));
+  });
+  SetBlock(link, block, block.epoch);
 }
 
 std::vector<std::string> Uuids(const Contents& contents, std::string Pair::* side) {
@@ -128,6 +140,10 @@ Control BeginDiscard(Link& target, const Control& aborted) {
 void HandBack(Link& target, const Control& control, WriteBlock departure) {
   departure.epoch = control.epoch + kSealed;
   departure.incoming = false;
+  departure.emptied.reset();  // The mirror may have left documents, under its own keys.
+  departure.scope.keys = control.scope.keys;
+  std::erase_if(departure.scope.keys,
+                [&](auto& key) { return !departure.scope.Covers(key.first); });
   const bool is_own = departure.name == control.block;
   SetBlock(target, departure, is_own ? control.epoch : kNoBlock);
   if (!is_own) LiftBlock(target, control.TargetBlock());
@@ -298,7 +314,8 @@ int64_t RemoveFirm(Link& source, Link& target, const Scope& scope) {
     // A way back that was given up may have made more.
     std::ranges::move(Uuids(LoadRecord<Contents>(source, block->name), &Pair::target_uuid),
                       std::back_inserter(uuids));
-    deleted = deleted.value_or(0) + DeleteFirm(source, control.scope, uuids);
+    deleted = deleted.value_or(0) + DeleteFirm(source, block->scope, uuids);
+    NoteRemoval(source, target.set().name, *block);
   }
   if (!deleted) {
     throw Halt("no mirror of {} from --from to --to has finished, or it has come back since",

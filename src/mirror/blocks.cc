@@ -22,6 +22,12 @@ void RequireConditionalBlocks(Link& link) try {
   throw Halt("upgrade the set {} to release 0.6.1 or later first", link.set().name);
 }
 
+bool KnowsDepartures(Link& link) {
+  bson::Builder list = Command("listWriteBlocks", 1);
+  list.Open("cursor").Add("batchSize", catalog::kMaxWriteBlocks + 1).Close();
+  return bson::IsTruthy(link.Run("admin", list.Finish())["knowsDepartures"]);
+}
+
 std::vector<WriteBlock> ListBlocks(Link& link) {
   if (!link.set().is_underway) return holds::List(link);
   std::vector<WriteBlock> blocks;

@@ -18,7 +18,7 @@ using catalog::WriteBlock;
 inline constexpr int64_t kNoBlock = -1;
 inline constexpr int64_t kReserved = 1;  // It covers nothing yet.
 inline constexpr int64_t kPausing = 2;
-inline constexpr int64_t kSealed = 3;  // The target may have been opened.
+inline constexpr int64_t kSealed = catalog::kSealedEpoch;  // The target may have been opened.
 
 // Anyone may lift such a block without asking the target, since its seal then fails.
 inline bool IsUnsealed(const WriteBlock& block) {
@@ -33,6 +33,9 @@ inline bool IsReservation(const WriteBlock& block) {
 
 // Throws Halt if the set's leader cannot compare and set.
 void RequireConditionalBlocks(Link& link);
+
+// Whether its blocks can name a firm's new set and its keys, which needs set version 9.
+bool KnowsDepartures(Link& link);
 
 // On MongoDB, a block that no mirror accounts for has no name.
 std::vector<WriteBlock> ListBlocks(Link& link);

@@ -68,7 +68,7 @@ Copier::Copier(Witness& source, Witness& target, const Control& control, std::ve
                uint64_t time, int64_t docs_per_second, const std::stop_token& stop)
     : source_(source),
       target_(target),
-      where_(control.scope.where),
+      scope_(control.scope),
       throttle_(docs_per_second),
       time_(time) {
   for (size_t i = 0; i < kWorkers; ++i)
@@ -127,7 +127,7 @@ void Copier::SetPairs(const std::vector<Pair>& pairs) {
 }
 
 std::vector<Range> Copier::Cut(Pair& pair) try {
-  return Survey(workers_.front().source, pair, where_);
+  return Survey(workers_.front().source, pair, scope_.WhereIn(pair.ns));
 } catch (const Error&) {
   return CutAt({});  // Any ranges will do, and their work meets an error that lasts.
 }
@@ -239,7 +239,8 @@ bool Copier::ListIds(Collection& collection, Deadline deadline, size_t& listed) 
   while (!ranges.empty()) {
     if (listed >= kWorkers * kMaxTaskIds || !throttle_.Await(deadline)) return false;
     if (std::exchange(listed_, pair.source_uuid) != pair.source_uuid || !lister_)
-      lister_.emplace(workers_.front().source, workers_.front().target, pair, where_, time_);
+      lister_.emplace(workers_.front().source, workers_.front().target, pair,
+                      scope_.WhereIn(pair.ns), time_);
     const size_t before = ids.size();
     if (!lister_->Next(portion, ids, copies ? pair.copied : collection.compared)) {
       ranges.clear();
@@ -299,7 +300,7 @@ std::deque<Copier::Task> Copier::MakeTasks() {
 void Copier::Work(Worker& worker, Task& task, Deadline deadline) try {
   Collection& collection = task.collection;
   std::vector<Finding> findings;
-  Documents documents(worker.source, worker.target, collection.pair, where_, time_, findings);
+  Documents documents(worker.source, worker.target, collection.pair, scope_, time_, findings);
   const absl::Cleanup report = [&] {
     const std::lock_guard lock(mutex_);
     std::ranges::move(findings, std::back_inserter(collection.findings));

@@ -121,7 +121,7 @@ class Copier {
   // One firm's documents are found by the source's own indexes, and a collated collection's are in
   // another order on each server. So those are listed instead.
   bool CopiesRanges(const Collection& collection) const {
-    return where_.empty() && collection.pair.collator == nullptr;
+    return scope_.where.empty() && collection.pair.collator == nullptr;
   }
   std::vector<Range> Cut(Pair& pair);
   void Restart(Collection& collection);
@@ -138,7 +138,7 @@ class Copier {
 
   Witness& source_;
   Witness& target_;
-  const bson::Document where_;
+  const Scope scope_;
   Throttle throttle_;
   std::deque<Worker> workers_;
   std::map<std::string, Collection> collections_;

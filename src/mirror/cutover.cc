@@ -5,6 +5,7 @@
 
 #include "bson/fields.h"
 #include "mirror/departure.h"
+#include "mirror/firm.h"
 #include "mirror/holds.h"
 #include "mirror/late_changes.h"
 #include "mirror/schema.h"
@@ -21,6 +22,11 @@ constexpr auto kLongestSilence = 15s;
 constexpr auto kLongestCountedPoll = 200ms;
 constexpr auto kLongestLift = 5s;
 
+std::string AsError(Obstacle obstacle) {
+  obstacle.remedy.pop_back();  // Its full stop.
+  return obstacle.problem + ". " + obstacle.remedy;
+}
+
 // The `run` of the next mirror may have failed or not yet begun. So one that has already passed
 // does so again only while that holds, and if no other can be meant.
 void CheckIsMeant(Link& source, Link& target, const Control& latest, const Scope& named) {
@@ -33,6 +39,8 @@ void CheckIsMeant(Link& source, Link& target, const Control& latest, const Scope
                latest.Describe());
   }
   if (!unnamed && !matches) throw Halt("the mirror under way is of {}", latest.Describe());
+  if (!std::ranges::includes(latest.scope.keys, named.keys))
+    throw Halt("the move under way began with other keys");
   if (latest.stage == Stage::kAgreed) {
     if (!FindDeparture(source, target, latest)) throw Halt("{}", kLiftedAfterAgreeing);
   } else if (latest.stage == Stage::kRunning && HasLapsed(target, latest)) {
@@ -121,6 +129,7 @@ Control RequireMirror(Link& source, Link& target) {
 std::optional<std::string> WhyNoPause(Link& source, Link& target, const Control& control,
                                       Rivals& rivals) {
   std::vector<Obstacle> obstacles = CheckWriters(source, target, control, rivals);
+  std::ranges::move(CheckKeys(source, control), std::back_inserter(obstacles));
   // The `run` of a finish that has just failed may still be waiting for its answer.
   for (const Deadline end = Clock::now() + kLongestLift; holds::HasUnansweredLift(source);) {
     std::this_thread::sleep_for(kPollInterval);
@@ -132,11 +141,10 @@ std::optional<std::string> WhyNoPause(Link& source, Link& target, const Control&
         kLateLift);
   }
   if (obstacles.empty()) return std::nullopt;
-  obstacles.front().remedy.pop_back();  // Its full stop.
-  return obstacles.front().problem + ". " + obstacles.front().remedy;
+  return AsError(obstacles.front());
 }
 
-std::optional<Clock::duration> Finish(Link& source, Link& target, const FinishOptions& options) {
+Cutover Finish(Link& source, Link& target, const FinishOptions& options) {
   Control control = RequireMirror(source, target);
   CheckIsMeant(source, target, control, options.named);
   const std::string id = control.id;
@@ -145,10 +153,14 @@ std::optional<Clock::duration> Finish(Link& source, Link& target, const FinishOp
   if (options.consents.contains(kLateChange)) ForgetLateChanges(target);
   control = Update(target, id, [&](Control& now) {
     now.consents.insert(options.consents.begin(), options.consents.end());
-    return !options.consents.empty();
+    now.leaves.insert(options.leaves.begin(), options.leaves.end());
+    return !options.consents.empty() || !options.leaves.empty();
   });
+  Reach reach;
   if (Rivals rivals; control.stage == Stage::kRunning) {  // The comparison may take hours.
     if (const auto why = WhyNoPause(source, target, control, rivals)) throw Halt("{}", *why);
+    reach = FindReach(source, control);
+    if (reach.obstacle) throw Halt("{}", AsError(*reach.obstacle));
   }
   control = Update(target, id, [&](Control& now) {
     if (now.stage != Stage::kRunning && now.stage != Stage::kReady) return false;
@@ -174,7 +186,7 @@ std::optional<Clock::duration> Finish(Link& source, Link& target, const FinishOp
     return now.stage == Stage::kFinished && !std::exchange(now.reported, true);
   });
   if (control.stage != Stage::kFinished) throw Halt("the mirror was aborted");
-  return paused_at ? std::optional(opened - *paused_at) : std::nullopt;
+  return {paused_at ? std::optional(opened - *paused_at) : std::nullopt, std::move(reach.note)};
 }
 
 Control FailFinish(Link& source, Link& target, const std::string& id, std::string_view why,

@@ -23,13 +23,18 @@ std::optional<std::string> WhyNoPause(Link& source, Link& target, const Control&
 struct FinishOptions {
   Scope named;  // The scope that the operator gave, if any.
   Consents consents;
+  Leaves leaves;
   std::chrono::milliseconds longest_pause{};
   std::function<void(const Status&)> show;
 };
 
-// Has `run` compare the sets and stop the source, and then opens the target. Returns about how long
-// neither took writes, if it saw that.
-std::optional<Clock::duration> Finish(Link& source, Link& target, const FinishOptions& options);
+struct Cutover {
+  std::optional<Clock::duration> pause;  // About how long neither set took writes, if it saw that.
+  std::string note;                      // See Reach.
+};
+
+// Has `run` compare the sets and stop the source, and then opens the target.
+Cutover Finish(Link& source, Link& target, const FinishOptions& options);
 
 // Records that a finish which is under way and `applies` cannot pass, and then releases the source.
 Control FailFinish(Link& source, Link& target, const std::string& id, std::string_view why,

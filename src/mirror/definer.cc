@@ -54,8 +54,9 @@ void Definer::AddExpiry(const std::vector<Pair>& pairs) {
   for (const Pair& pair : pairs) {
     if (pair.shared || pair.found || copier_.collections().contains(pair.source_uuid)) continue;
     try {
-      MatchIndexes(source_, target_, Namespace::Parse(pair.ns), pair.target_uuid,
-                   {.only_add = true, .only_expiry = true, .expirable = control_.scope.where});
+      MatchIndexes(
+          source_, target_, Namespace::Parse(pair.ns), pair.target_uuid,
+          {.only_add = true, .only_expiry = true, .expirable = control_.scope.WhereIn(pair.ns)});
     } catch (const Error& error) {
       if (client::MayRetry(error) || error.code() == Code::kInterrupted) throw;
     }

@@ -10,6 +10,8 @@
 #include "bson/json.h"
 #include "collation/collator.h"
 #include "collation/spec.h"
+#include "filter/filter.h"
+#include "filter/path.h"
 
 namespace underway::mirror {
 namespace {
@@ -28,6 +30,9 @@ constexpr size_t kMaxHeldPages = 2;
 bool Same(std::optional<bson::View> a, std::optional<bson::View> b) {
   return a && b ? a->bytes() == b->bytes() : !a && !b;
 }
+
+// Then the `_id` alone tells whose a document is, and an upsert could not name it twice.
+bool IsKeyedById(bson::View where) { return filter::SplitPath(where.front().name).head == "_id"; }
 
 // With a `time`, it reads the source.
 bson::Builder FindIn(const Namespace& ns, const std::string& uuid, uint64_t time,
@@ -86,12 +91,12 @@ class Documents::Page {
   bool is_last_ = false;
 };
 
-Documents::Documents(Link& source, Link& target, const Pair& pair, bson::View where, uint64_t time,
-                     std::vector<Finding>& findings)
+Documents::Documents(Link& source, Link& target, const Pair& pair, const Scope& scope,
+                     uint64_t time, std::vector<Finding>& findings)
     : source_{source, pair.source_uuid},
       target_{target, pair.target_uuid},
       ns_(Namespace::Parse(pair.ns)),
-      where_(where),
+      where_(scope.WhereIn(pair.ns)),
       collator_(pair.collator),
       time_(time),
       findings_(findings) {}
@@ -162,7 +167,9 @@ void Documents::Read(Side& side, IdSpan ids, Visit visit) {
     bson::Builder find = Find(side, ids.size() - next);
     find.Open("sort").Add("_id", 1).Close().Open("filter").Open("_id").OpenArray("$in");
     for (const auto* id : ids.subspan(next)) find.Push(id->second.value());
-    Page page = Read(side, find.Close().Close().AddAll(where_).Close());
+    find.Close().Close();
+    if (!where_.empty()) find.OpenArray("$and").Push(where_).Close();  // It may be of `_id` too.
+    Page page = Read(side, find.Close());
     const size_t first = next;
     std::vector<Version> versions;
     for (; next < ids.size() && !page.needs_more(); ++next) {
@@ -271,7 +278,9 @@ void Documents::Delete(std::span<const Version> versions, Refused refused) {
 // that wait for them, and MongoDB takes some names of fields only in an insert.
 void Documents::Write(std::span<const Version> versions) {
   std::vector<Version> gone, changed, added, refused;
+  const auto firms_ids = filter::Filter::Parse(IsKeyedById(where_) ? where_.view() : bson::View());
   for (const Version& version : versions) {
+    if (!version.document && !firms_ids.Matches(IdDocument(version.id))) continue;
     (!version.document ? gone : version.is_new ? added : changed).push_back(version);
   }
   const auto fail = [this](const Version& version, const Error& error) {
@@ -311,7 +320,9 @@ void Documents::Send(Verb verb, std::span<const Version> versions, Refused refus
       continue;
     }
     bson::Builder statement(std::move(statements));
-    statement.Open("q").Add("_id", version.id).AddAll(where_).Close();
+    statement.Open("q").Add("_id", version.id);
+    if (!IsKeyedById(where_)) statement.AddAll(where_);
+    statement.Close();
     verb == Verb::kDelete ? statement.Add("limit", 1)
                           : statement.Add("u", *version.document).Add("upsert", true);
     if (!where_.empty()) statement.Add("collation", collation::SpecOf(nullptr));
@@ -331,13 +342,13 @@ void Documents::Send(Verb verb, std::span<const Version> versions, Refused refus
 
 IdLister::IdLister(Link& source, Link& target, const Pair& pair, bson::View where, uint64_t time)
     : source_(source), database_(Namespace::Parse(pair.ns).database) {
-  const auto find = [&](const std::string& uuid, uint64_t after) {
+  const auto find = [&](Link& link, const std::string& uuid, uint64_t after) {
     bson::Builder command = FindIn(Namespace::Parse(pair.ns), uuid, after, pair.collator);
     command.Add("filter", where).Open("projection").Add("_id", 1).Close();
-    return command.Add("batchSize", 1).Finish();
+    return link.FinishRead(command.Add("batchSize", 1));
   };
-  source_find_ = find(pair.source_uuid, time);
-  cursor_.emplace(target, database_, find(pair.target_uuid, 0));
+  source_find_ = find(source, pair.source_uuid, time);
+  cursor_.emplace(target, database_, find(target, pair.target_uuid, 0));
 }
 
 bool IdLister::Next(size_t most, Ids& ids, int64_t& count) {

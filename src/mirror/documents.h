@@ -37,7 +37,7 @@ class Documents {
   using IdSpan = std::span<const Ids::value_type* const>;
 
   // Borrows them all.
-  Documents(Link& source, Link& target, const Pair& pair, bson::View where, uint64_t time,
+  Documents(Link& source, Link& target, const Pair& pair, const Scope& scope, uint64_t time,
             std::vector<Finding>& findings);
 
   void Take(Action action, IdSpan ids);
@@ -78,7 +78,7 @@ class Documents {
   Side source_;
   Side target_;
   const Namespace ns_;
-  const bson::View where_;
+  const bson::Document where_;
   const collation::Collator* const collator_;
   const uint64_t time_;
   uint64_t read_time_ = 0;

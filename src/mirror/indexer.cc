@@ -21,7 +21,7 @@ IndexRules Indexer::RulesOf(const Pair& pair) const {
           .hold_expiry = !target_.set().is_underway && !control_.returns,
           .only_add = !control_.scope.where.empty(),
           .shared = pair.shared,
-          .expirable = pair.found ? bson::Document() : control_.scope.where};
+          .expirable = pair.found ? bson::Document() : control_.scope.WhereIn(pair.ns)};
 }
 
 void Indexer::Poll() {

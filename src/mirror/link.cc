@@ -134,9 +134,11 @@ void Link::Change(std::string_view database, bson::Builder& command, const std::
 }
 
 // The pass tells Underway that it is no application's.
-bson::Document Link::Read(std::string_view database, bson::Builder& command) {
-  if (set_.is_underway) AddPass(command);
-  return Run(database, command.Finish());
+bson::Document Link::FinishRead(bson::Builder& command) {
+  if (!set_.is_underway) return command.Finish();
+  command.Open("comment").Add(catalog::kWithDepartedInComment, true);
+  if (!pass_.empty()) command.Add(catalog::kPassInComment, pass_);
+  return command.Close().Finish();
 }
 
 void Link::Drop(const Namespace& ns, const std::string& uuid) try {
@@ -205,7 +207,7 @@ bool Link::HasMatch(const Namespace& ns, bson::View filter) {
   bson::Builder find = Command("find", ns.collection);
   if (!filter.empty()) find.Add("collation", collation::SpecOf(nullptr));
   find.Add("filter", filter).Open("projection").Add("_id", 1).Close().Add("limit", 1);
-  return !client::Cursor(*this, ns.database, find.Add("singleBatch", true).Finish())
+  return !client::Cursor(*this, ns.database, FinishRead(find.Add("singleBatch", true)))
               .batch()
               .empty();
 }

@@ -74,7 +74,11 @@ class Link : public client::Client {
   // A change of the catalog. It waits for a majority. With `uuid`, MongoDB fails it unless the
   // collection is that one.
   void Change(std::string_view database, bson::Builder& command, const std::string& uuid = "");
-  bson::Document Read(std::string_view database, bson::Builder& command);
+  // Ends a find or a count, so that it also sees the firms that have left the set.
+  bson::Document FinishRead(bson::Builder& command);
+  bson::Document Read(std::string_view database, bson::Builder& command) {
+    return Run(database, FinishRead(command));
+  }
   void Drop(const Namespace& ns, const std::string& uuid = "");
   // Returns the reply, with any errors of single statements.
   bson::Document WriteEach(std::string_view verb, const Namespace& ns,

@@ -87,7 +87,9 @@ Pause::Refusal Pause::Seal(const Control& control) {
   CheckGuard(target_, control);
   if (const auto obstacle = CheckTargetsBlocks(target_, control, ListBlocks(target_)))
     return obstacle->problem;
-  return SetBlock(source_, control.SourceBlock(kSealed), kPausing) ? std::nullopt : WhyLifted();
+  WriteBlock sealed = control.SourceBlock(kSealed);
+  if (!control.scope.where.empty()) sealed.moved_to = target_.set().name;
+  return SetBlock(source_, sealed, kPausing) ? std::nullopt : WhyLifted();
 }
 
 // A build may have committed since the block.

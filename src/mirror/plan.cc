@@ -1,9 +1,11 @@
 #include "mirror/plan.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "mirror/abort.h"
 #include "mirror/departure.h"
+#include "mirror/firm.h"
 #include "mirror/holds.h"
 #include "mirror/login.h"
 #include "mirror/schema.h"
@@ -28,6 +30,26 @@ void PairByName(Listing originals, const Listing& copies, std::vector<Pair>& pai
       return pair.source_uuid == fresh.source_uuid && pair.target_uuid == fresh.target_uuid;
     });
     pairs.emplace_back(kept == before.end() ? fresh : *kept).ns = ns;
+  }
+}
+
+// A way back has the keys of the move out. It may add or change one where the old set has nothing
+// of the firm by either, and then reads that collection.
+void InheritKeys(Link& target, const Control& outward, Plan& plan) {
+  Scope& scope = plan.control.scope;
+  plan.control.leaves.insert(outward.leaves.begin(), outward.leaves.end());
+  scope.keys.insert(outward.scope.keys.begin(), outward.scope.keys.end());
+  for (const std::string& name : scope.keys | std::views::keys) {
+    if (scope.KeyIn(name) == outward.scope.KeyIn(name)) continue;
+    const Namespace ns = Namespace::Parse(name);
+    if (target.HasMatch(ns, outward.scope.WhereIn(name)) ||
+        target.HasMatch(ns, scope.WhereIn(name))) {
+      throw Halt(
+          "the firm left with another key for {}, where the target has documents of it. "
+          "Run `mirror remove` for the move out first",
+          name);
+    }
+    std::erase_if(plan.contents.pairs, [&](const Pair& pair) { return pair.ns == name; });
   }
 }
 
@@ -58,6 +80,7 @@ void PlanWayBack(Link& source, Link& target, const Reversed& reversed, Plan& pla
     pair.uncopied = CutAt({});
     pair.copied = 0;
   }
+  InheritKeys(target, outward, plan);
   if (!outward.scope.where.empty()) PairByName(originals, copies, plan.contents.pairs);
   const auto is_view = [](const auto& entry) { return entry.second.is_view; };
   // With no collection to tell by, no history is needed either.
@@ -91,7 +114,8 @@ void SpareTargetsOwn(const Listing& originals, const Listing& copies, Scope& sco
 void CheckRoom(Link& target, const Listing& copies, Plan& plan) {
   const Scope& scope = plan.control.scope;
   for (const auto& [ns, copy] : copies) {
-    if (copy.is_view || !scope.Covers(ns) || !target.HasMatch(Namespace::Parse(ns), scope.where))
+    if (copy.is_view || !scope.Covers(ns) ||
+        !target.HasMatch(Namespace::Parse(ns), scope.WhereIn(ns)))
       continue;
     plan.obstacles.push_back(
         scope.where.empty()
@@ -111,7 +135,7 @@ void CheckStaleDocuments(Link& target, Plan& plan) {
   EraseUnfinishedOutputs(copies);
   for (const Pair& pair : plan.contents.pairs) copies.erase(pair.ns);
   for (const auto& [ns, copy] : copies) {
-    if (copy.is_view || !target.HasMatch(Namespace::Parse(ns), scope.where)) continue;
+    if (copy.is_view || !target.HasMatch(Namespace::Parse(ns), scope.WhereIn(ns))) continue;
     plan.obstacles.push_back(
         {ns +
              " has old documents of this firm in the target, and the source has no such collection",
@@ -125,6 +149,8 @@ void ChooseBlock(Link& target, Control& control) {
   for (const WriteBlock& block : ListBlocks(target)) {
     if (!block.name.empty() && !block.incoming && !IsUnsealed(block) &&
         control.Moves(block.scope) &&
+        (block.emptied.value_or(false) ||
+         std::ranges::includes(control.scope.keys, block.scope.keys)) &&
         std::ranges::includes(block.scope.except, control.scope.except)) {
       return control.TakeDeparture(block);
     }
@@ -219,6 +245,10 @@ void Check(Link& source, Link& target, const Options& options, Plan& plan) {
   TryDefinitions(source, target, originals, plan.obstacles);
   if (!options.scope.where.empty()) {
     if (plan.kind == Plan::Kind::kWayBack) CheckStaleDocuments(target, plan);
+    std::ranges::move(CheckKeys(source, plan.control), std::back_inserter(plan.obstacles));
+    const Reach reach = FindReach(source, plan.control);
+    if (reach.obstacle) plan.obstacles.insert(plan.obstacles.begin(), *reach.obstacle);
+    if (!reach.note.empty()) plan.notes.push_back(reach.note);
     return CheckShared(source, target, originals, plan);
   }
   if (options.scope.database.empty()) CheckUnmirroredDatabases(source, plan);
@@ -229,6 +259,7 @@ void Check(Link& source, Link& target, const Options& options, Plan& plan) {
 bool PlanToGoOn(Link& source, Link& target, const Options& options, Control last, Plan& plan) {
   const bool same = last.source_id == source.set().id && last.Moves(options.scope);
   last.consents.insert(options.consents.begin(), options.consents.end());
+  last.leaves.insert(options.leaves.begin(), options.leaves.end());
   if (last.stage == Stage::kFinished) {
     if (!same || !StillHolds(source, target, last)) return false;
   } else if (same && last.stage == Stage::kAgreed) {
@@ -247,6 +278,11 @@ bool PlanToGoOn(Link& source, Link& target, const Options& options, Control last
           "the target has an unfinished mirror of {}: finish it, or run `mirror abort --discard` "
           "with that set as --from",
           last.Describe());
+    }
+    if (!std::ranges::includes(last.scope.keys, options.scope.keys)) {
+      throw Halt(
+          "this move began with other keys. To change them, run `mirror abort --discard`, and "
+          "begin again");
     }
   }
   plan.kind = last.passed() ? Plan::Kind::kFinished : Plan::Kind::kResume;
@@ -307,6 +343,10 @@ Plan MakePlan(Link& source, Link& target, const Options& options, bool thorough)
   }
   RequireConditionalBlocks(source);
   RequireConditionalBlocks(target);
+  for (Link* const link : {&source, &target}) {
+    if (!scope.where.empty() && !KnowsDepartures(*link))
+      throw Halt("--where needs release 0.7.0 on every member of the set {}", link->set().name);
+  }
   if (!target.set().is_underway && options.consents.contains(kUnknownBlock)) {
     const Control asked{.scope = scope};
     holds::Vouch(target, [&](const WriteBlock& block) { return asked.Moves(block.scope); });
@@ -317,6 +357,7 @@ Plan MakePlan(Link& source, Link& target, const Options& options, bool thorough)
                         .source_name = source.set().name,
                         .target_id = target.set().id,
                         .consents = options.consents,
+                        .leaves = options.leaves,
                         .scope = scope}};
   if (plan.last && PlanToGoOn(source, target, options, *plan.last, plan)) {
     if (plan.kind == Plan::Kind::kFinished) return plan;
@@ -346,6 +387,7 @@ Control TakeOver(Link& source, Link& target, const Plan& plan) {
   Control control = Update(target, planned.id, [&](Control& now) {
     if (now.passed() || now.stage == Stage::kDiscarding) return false;
     now.consents.insert(planned.consents.begin(), planned.consents.end());
+    now.leaves.insert(planned.leaves.begin(), planned.leaves.end());
     now.epoch = std::max(now.epoch, planned.epoch);
     BeginEpoch(now);
     return true;

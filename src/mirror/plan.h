@@ -14,6 +14,7 @@ struct Options {
   bool users = true;
   int64_t docs_per_second = 0;  // Of the copy and the comparison. 0 is unlimited.
   Consents consents;
+  Leaves leaves;
 };
 
 struct Obstacle {

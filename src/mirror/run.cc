@@ -120,6 +120,11 @@ class Runner {
   void Obey() {
     const std::optional<Control> now = LoadControl(target_);
     CheckOwner(own_, now);
+    if (now->scope.keys != own_.scope.keys) {
+      throw Halt(
+          "the command of an earlier release has erased this move's keys: run `mirror abort "
+          "--discard`");
+    }
     if (now->revision > control_.revision) control_ = *now;
     if (control_.passed()) return;
     const int64_t comparison = control_.finishing() ? control_.comparisons : 0;

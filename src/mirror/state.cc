@@ -17,6 +17,7 @@ void Fields(Control& control, auto&& field) {
   field("block", control.block);
   field("departure", control.departure);
   field("consents", control.consents);
+  field("leaves", control.leaves);
   field("scope", control.scope);
   field("leftOut", control.left_out);
   field("returns", control.returns);
@@ -89,6 +90,13 @@ std::string Control::Describe() const {
 
 bool Control::Moves(const Scope& other) const {
   return scope.database == other.database && bson::Compare(scope.where, other.where) == 0;
+}
+
+// A firm that returns stays out of answers until it has arrived.
+WriteBlock Control::TargetBlock() const {
+  WriteBlock incoming{block, epoch, scope, /*incoming=*/true};
+  if (departure && !scope.where.empty()) incoming.moved_to = source_name;
+  return incoming;
 }
 
 void Control::TakeDeparture(const WriteBlock& found) {

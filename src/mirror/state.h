@@ -29,16 +29,17 @@ enum class Stage {
 };
 
 using Consents = std::set<std::string>;  // The values of --accept. See writers.h.
+using Leaves = std::set<std::string>;    // Namespaces and databases that need no key. See firm.h.
 
 struct Control {
   bool finishing() const { return stage >= Stage::kComparing && stage <= Stage::kStopping; }
   bool passed() const { return stage == Stage::kAgreed || stage == Stage::kFinished; }
   std::string Describe() const;
   bool Moves(const Scope& other) const;
-  Scope SourceScope() const { return {scope.database, left_out, scope.where}; }
+  Scope SourceScope() const { return {scope.database, left_out, scope.where, scope.keys}; }
   // Whether a block keeps applications from the copy. MongoDB has one only if data has left it.
   bool guarded() const { return !block.empty(); }
-  WriteBlock TargetBlock() const { return {block, epoch, scope, /*incoming=*/true}; }
+  WriteBlock TargetBlock() const;
   // Makes that block of the target this mirror's own.
   void TakeDeparture(const WriteBlock& found);
   // Of the source's block in the latest pause.
@@ -57,6 +58,7 @@ struct Control {
   std::string block;                    // The name of the target's.
   std::optional<WriteBlock> departure;  // What that block was before, and is again after a discard.
   Consents consents;
+  Leaves leaves;
   Scope scope;                       // It leaves out what the target had before.
   decltype(Scope::except) left_out;  // Those of its exceptions that are the source's own.
   bool returns = false;              // It is the way back of another mirror.

@@ -21,17 +21,22 @@ bool AreOtherFirms(bson::View a, bson::View b) {
   return !a.empty() && !b.empty() && a.front().name == b.front().name && bson::Compare(a, b) != 0;
 }
 
-// An array may name both firms.
+// An array may name both firms, and so may two keys.
 bool ShareDocuments(Link& link, const Scope& scope, const std::vector<WriteBlock>& others) {
-  bson::Builder builder;
-  builder.OpenArray("$and").Push(scope.where).PushOpen();
-  builder.Open(scope.where.view().front().name).OpenArray("$in");
-  for (const WriteBlock& other : others) builder.Push(other.scope.where.view().front().value);
-  const bson::Document both = builder.Close().Close().Close().Close().Finish();
   return std::ranges::any_of(List(link, scope), [&](const auto& entry) {
-    const auto covers = [&](const WriteBlock& other) { return other.scope.Covers(entry.first); };
-    return !entry.second.is_view && std::ranges::any_of(others, covers) &&
-           link.HasMatch(Namespace::Parse(entry.first), both);
+    const auto& [ns, listed] = entry;
+    std::map<std::string_view, bson::Builder> firms;  // By key.
+    for (const WriteBlock& other : others) {
+      if (other.scope.Covers(ns))
+        firms[other.scope.KeyIn(ns)].Push(other.scope.where.view().front().value);
+    }
+    if (listed.is_view || firms.empty()) return false;
+    bson::Builder both;
+    both.AddAll(scope.WhereIn(ns)).OpenArray("$or");
+    for (auto& [key, values] : firms) {
+      both.PushOpen().Open(key).Add("$in", values.Finish().view().AsArray()).Close().Close();
+    }
+    return link.HasMatch(Namespace::Parse(ns), both.Close().Finish());
   });
 }
 

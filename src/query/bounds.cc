@@ -272,6 +272,7 @@ std::optional<Bounds> ExprBounds(const Node& node, const Field& field) {
 }
 
 std::optional<Bounds> Derive(const Node& node, const Field& field) {
+  if (!node.gives_bounds) return std::nullopt;
   switch (node.op) {
     case Op::kAnd:
       return AndBounds(node, field);

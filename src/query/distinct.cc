@@ -13,6 +13,7 @@
 #include "expr/path.h"
 #include "filter/path.h"
 #include "query/cost.h"
+#include "query/departed.h"
 #include "query/find.h"
 #include "query/planner.h"
 #include "query/profiled.h"
@@ -146,6 +147,7 @@ bool ScanIsCheaper(const store::CollectionView& collection, std::string_view pat
 
 bson::Document Distinct(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                         std::string_view path, Query query, Operation& op) {
+  if (MayMeetDeparted(*snapshot, query)) query = WithoutDeparted(*snapshot, ns, query);
   Collector collector(path, query.collator);
   expr::FieldSet fields;
   fields.AddPath(path);

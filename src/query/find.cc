@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "bson/key.h"
+#include "query/departed.h"
 #include "query/execution.h"
 #include "query/index_lookup.h"
 #include "query/planner.h"
@@ -28,7 +29,8 @@ class IdLookup : public Plan {
     if (std::exchange(done_, true)) return std::nullopt;
     op.Tick();
     CountIdIndexUse(collection_.definition());
-    if (!collection_.FindById(bson::Key(query_.filter->root().operand), record_)) {
+    if (!collection_.FindById(bson::Key(query_.AskedFilter()->root().operand), record_) ||
+        (query_.guard && !query_.filter->Matches(record_.document()))) {
       return std::nullopt;
     }
     stats_ = {.returned = 1, .keys_examined = 1, .documents_examined = 1};
@@ -55,10 +57,14 @@ class IdLookup : public Plan {
 
 std::unique_ptr<Plan> Open(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                            const Query& query) {
+  if (MayMeetDeparted(*snapshot, query)) {
+    const Query narrowed = WithoutDeparted(*snapshot, ns, query);
+    return Open(std::move(snapshot), ns, narrowed);
+  }
   if (HasText(query)) return OpenTextPlan(std::move(snapshot), ns, query);
   const store::CollectionView* collection = snapshot->Find(ns);
   if (collection != nullptr && query.filter != nullptr) {
-    if (IsIdEquality(query.filter->root()) && query.sort.empty() && !HasHint(query.hint) &&
+    if (IsIdEquality(query.AskedFilter()->root()) && query.sort.empty() && !HasHint(query.hint) &&
         query.skip == 0 && query.limit >= 0) {
       return std::make_unique<IdLookup>(std::move(snapshot), *collection, query);
     }
@@ -72,6 +78,7 @@ std::unique_ptr<Plan> Open(std::shared_ptr<const store::Snapshot> snapshot, std:
 
 int64_t Count(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns, Query query,
               Operation& op) {
+  if (MayMeetDeparted(*snapshot, query)) query = WithoutDeparted(*snapshot, ns, query);
   const expr::FieldSet none;
   query.fields = &none;
   query.sort = {};

@@ -27,6 +27,8 @@ class Snapshot;
 
 namespace underway::query {
 
+struct Guard;
+
 // Open copies the struct. What it points to must outlive the plan.
 struct Query {
   const filter::Filter* filter = nullptr;  // null matches everything
@@ -57,6 +59,14 @@ struct Query {
   bool with_scores = false;
   // Of the sort, and of distinct values. The filter must have been parsed with it.
   const collation::Collator* collator = nullptr;
+  // Firms that have moved to another set count like any other. A write needs that, to be refused.
+  bool with_departed = false;
+
+  // Only departed.h sets these: what then owns `filter`, and the caller's own filter.
+  std::shared_ptr<const Guard> guard;
+  const filter::Filter* asked = nullptr;
+
+  const filter::Filter* AskedFilter() const { return asked != nullptr ? asked : filter; }
 };
 
 // As `join_paths`, it asks for the stored order whatever indexes there are.
@@ -85,7 +95,8 @@ class Plan : public Stream {
   virtual bool HasJoinIndex() const { return false; }
 };
 
-// A collection that does not exist has no documents. Throws for a bad sort or hint.
+// A collection that does not exist has no documents. Throws for a bad sort or hint, and for a
+// filter that names a firm which has moved.
 std::unique_ptr<Plan> Open(std::shared_ptr<const store::Snapshot> snapshot, std::string_view ns,
                            const Query& query);
 

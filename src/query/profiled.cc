@@ -5,8 +5,9 @@
 namespace underway::query {
 
 std::shared_ptr<const Shape> ShapeOf(const Query& query) {
-  return query.filter != nullptr ? Shape::Of(query.filter->root(), query.sort, query.collator)
-                                 : Shape::Of({}, query.sort, query.collator);
+  const filter::Filter* filter = query.AskedFilter();
+  return filter != nullptr ? Shape::Of(filter->root(), query.sort, query.collator)
+                           : Shape::Of({}, query.sort, query.collator);
 }
 
 void Batches::End(const Plan& plan) {

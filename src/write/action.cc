@@ -39,6 +39,16 @@ Action::Action(Verb verb, const Statement& statement, const expr::Variables& var
   if (!id_key_) collated_id_ = query::CollatedIdOf(filter_);
 }
 
+void Action::CheckBlocks(const Rules* rules, const catalog::Catalog& catalog,
+                         std::string_view ns) const {
+  const auto check = [this](const Blocks& blocks) {
+    blocks.CheckStatement(filter_, statement_.pass);
+    // A guard names the one document that is meant, as expiry does beside a partial filter.
+    if (statement_.pass.empty() && statement_.guard.empty()) blocks.RefuseDeparted(filter_);
+  };
+  rules != nullptr ? check(rules->blocks()) : check(Blocks(catalog, ns));
+}
+
 std::optional<Proposal> Action::Evaluate(bson::View old, const Rules& rules) const {
   filter::MatchDetails details;
   const bool needs_details = update_ && update_->NeedsMatchDetails();

@@ -35,10 +35,7 @@ class Action {
   bool Creates() const { return verb_ == Verb::kInsert || statement_.upsert; }
 
   // Throws if a write block refuses it whatever it matches. Without a collection, `rules` is null.
-  void CheckBlocks(const Rules* rules, const catalog::Catalog& catalog, std::string_view ns) const {
-    rules != nullptr ? rules->blocks().CheckStatement(filter_, statement_.pass)
-                     : Blocks(catalog, ns).CheckStatement(filter_, statement_.pass);
-  }
+  void CheckBlocks(const Rules* rules, const catalog::Catalog& catalog, std::string_view ns) const;
 
   // Nothing if the document does not match. These three throw the statement's error.
   std::optional<Proposal> Evaluate(bson::View old, const Rules& rules) const;

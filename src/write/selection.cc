@@ -95,7 +95,8 @@ void Selection::OpenPlan() {
                        .sort_options = {.spill_directory = services_.options.spill_directory},
                        .any_order = true,
                        .strict_hint = true,
-                       .collator = action_.collator()});
+                       .collator = action_.collator(),
+                       .with_departed = true});
   plan_returned_ = 0;
 }
 

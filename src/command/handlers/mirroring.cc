@@ -2,10 +2,12 @@
 
 #include <map>
 
+#include "base/set_version.h"
 #include "bson/record.h"
 #include "collation/spec.h"
 #include "command/cursors/batches.h"
 #include "command/handlers/collection_options.h"
+#include "command/handlers/reads.h"
 #include "command/handlers/sources.h"
 #include "command/handlers/system_collections.h"
 #include "command/handlers/writes.h"
@@ -14,6 +16,7 @@
 #include "filter/filter.h"
 #include "index/spec.h"
 #include "member/member.h"
+#include "query/departed.h"
 #include "query/id_read_ahead.h"
 #include "store/snapshot.h"
 #include "write/sessions/sessions.h"
@@ -28,10 +31,31 @@ constexpr size_t kResultsBatchBytes = 256 << 10;
 class IdRange : public query::Stream {
  public:
   IdRange(std::shared_ptr<const store::Snapshot> snapshot, const store::CollectionView& collection,
-          store::KeyRange range)
-      : snapshot_(std::move(snapshot)), collection_(collection), range_(std::move(range)) {}
+          store::KeyRange range, query::Blocks blocks = {})
+      : snapshot_(std::move(snapshot)),
+        collection_(collection),
+        range_(std::move(range)),
+        blocks_(std::move(blocks)) {}
 
   std::optional<bson::View> Next(Operation& op) override {
+    const filter::Filter* const departed = blocks_.Remains();
+    std::optional<bson::View> document = NextStored(op);
+    while (document && departed != nullptr && departed->Matches(*document))
+      document = NextStored(op);
+    return document;
+  }
+
+  size_t Park() override {
+    record_ = {};
+    if (cursor_ && cursor_->Valid()) {
+      range_.begin.assign(cursor_->key()).push_back('\0');
+      cursor_.reset();
+    }
+    return 0;
+  }
+
+ private:
+  std::optional<bson::View> NextStored(Operation& op) {
     op.Tick();
     const bool clustered = collection_.format().version == 2;
     if (!cursor_) {
@@ -50,19 +74,10 @@ class IdRange : public query::Stream {
     return record_.document();
   }
 
-  size_t Park() override {
-    record_ = {};
-    if (cursor_ && cursor_->Valid()) {
-      range_.begin.assign(cursor_->key()).push_back('\0');
-      cursor_.reset();
-    }
-    return 0;
-  }
-
- private:
   const std::shared_ptr<const store::Snapshot> snapshot_;
   const store::CollectionView& collection_;
   store::KeyRange range_;
+  const query::Blocks blocks_;
   std::optional<store::Cursor> cursor_;
   query::IdReadAhead read_ahead_{collection_, store::Direction::kForward};
   store::Record record_;
@@ -104,13 +119,16 @@ void SetWriteBlock(Call& call) {
   const bson::Element definition = call.request().body.front();
   CheckDefinition(definition);
   const Arguments known(definition.name, ToDocument(definition),
-                        {"name", "epoch", "scope", "incoming", "limitMS"});
-  const Arguments scope("scope", known.Document("scope"), {"db", "except", "where"});
-  catalog::CheckWhere(scope.Document("where"));
+                        {"name", "epoch", "scope", "incoming", "limitMS", "movedTo", "emptied"});
+  const Arguments scope("scope", known.Document("scope"), {"db", "except", "where", "keys"});
   const std::string name(ToString(known["name"]));
-  ChangeCatalog(call,
-                catalog::SetWriteBlock{name, bson::record::Get<catalog::WriteBlock>(definition)},
-                nullptr, HasEpoch(call, name));
+  const auto block = bson::record::Get<catalog::WriteBlock>(definition);
+  catalog::CheckFirm(block.scope);
+  if ((block.moved_to || block.emptied || !block.scope.keys.empty()) &&
+      !call.member().replica().AllMembersRead(kSetVersion9)) {
+    Fail(Code::kIllegalOperation, "movedTo, emptied and keys need release 0.7.0 on every member");
+  }
+  ChangeCatalog(call, catalog::SetWriteBlock{name, block}, nullptr, HasEpoch(call, name));
 }
 
 void LiftWriteBlock(Call& call) {
@@ -125,6 +143,7 @@ void ListWriteBlocks(Call& call) {
     bson::record::PutFields(out, block);
     blocks.push_back(out.Finish());
   }
+  call.reply().Add("knowsDepartures", call.member().replica().AllMembersRead(kSetVersion9));
   ReplyWithList(call, call.request().NamespaceOf("$cmd.listWriteBlocks"), std::move(blocks));
 }
 
@@ -133,7 +152,7 @@ void ListWriteBlocks(Call& call) {
 class MovingData {
  public:
   MovingData(Call& call, catalog::Scope scope) : call_(call), scope_(std::move(scope)) {
-    catalog::CheckWhere(scope_.where);
+    catalog::CheckFirm(scope_);
     for (const store::CollectionView& collection : call.snapshot()->collections()) {
       if (scope_.Covers(collection.definition().ns)) collections_.emplace_back(collection);
     }
@@ -143,8 +162,8 @@ class MovingData {
     if (scope_ == catalog::Scope()) return true;
     if (!ns.empty() && (!scope_.Covers(ns) || scope_.where.empty())) return scope_.Covers(ns);
     if (!scope_.where.empty()) {
-      const std::string_view path = scope_.where.view().front().name;
-      if (!image[path.substr(0, path.find('.'))].missing()) return where_.Matches(image);
+      const std::string_view path = scope_.KeyIn(ns);
+      if (!image[path.substr(0, path.find('.'))].missing()) return IsOfFirm(image, ns);
     }
     if (image["_id"].missing()) return false;
     store::Record record;
@@ -152,15 +171,20 @@ class MovingData {
       call_.op().Tick();
       if (!ns.empty() && collection.definition().ns != ns) continue;
       const std::string key = bson::Key(image["_id"]);
-      if (collection.FindById(key, record) && where_.Matches(record.document())) return true;
+      if (collection.FindById(key, record) &&
+          IsOfFirm(record.document(), collection.definition().ns))
+        return true;
     }
     return false;
   }
 
  private:
+  bool IsOfFirm(bson::View document, std::string_view ns) const {
+    return filter::Filter::Parse(scope_.WhereIn(ns)).Matches(document);
+  }
+
   Call& call_;
   const catalog::Scope scope_;
-  const filter::Filter where_ = filter::Filter::Parse(scope_.where);
   store::Snapshot::Views collections_;
 };
 
@@ -221,6 +245,11 @@ std::string_view PassOf(const Request& request) {
   return pass.is(bson::Type::kString) ? pass.AsString() : "";
 }
 
+bool AsksForDeparted(const Request& request) {
+  return request.comment.is(bson::Type::kDocument) &&
+         IsTruthy(request.comment.AsView()[catalog::kWithDepartedInComment]);
+}
+
 void CheckCollectionUuid(Call& call, std::string_view ns) {
   const catalog::Collection* collection = call.snapshot()->catalog().Find(ns);
   const uint64_t set_hash = Checksum(call.service().topology().Current()->status.set_id);
@@ -243,14 +272,21 @@ std::unique_ptr<query::Stream> OpenIdRange(Call& call, std::string_view ns) {
     Fail(Code::kBadValue, "min must come before max");
   }
   call.snapshot()->catalog().RefuseView(ns);
+  const query::Blocks blocks =
+      AsksForDeparted(call.request()) ? query::Blocks() : query::BlocksOn(*call.snapshot(), ns);
+  if (blocks.HasDepartures()) {
+    blocks.RefuseDeparted(filter::Filter::Parse(call.arguments().Document("filter"),
+                                                VariablesOf(call.arguments(), nullptr)));
+  }
   const store::CollectionView* collection = call.snapshot()->Find(ns);
   if (collection == nullptr) return QueryOver(StreamOf({}), call.arguments());
   if (collection->definition().collator != nullptr ||
       collation::Parse(call.arguments().Document("collation")) != nullptr) {
     Unsupported("min or max with a collation");
   }
-  return QueryOver(std::make_unique<IdRange>(call.snapshot(), *collection, std::move(range)),
-                   call.arguments());
+  return QueryOver(
+      std::make_unique<IdRange>(call.snapshot(), *collection, std::move(range), blocks),
+      call.arguments());
 }
 
 std::vector<Command> MirroringCommands() {

@@ -11,6 +11,8 @@ namespace underway::command {
 
 // The request's pass for a write block, or nothing.
 std::string_view PassOf(const Request& request);
+// See catalog::kWithDepartedInComment.
+bool AsksForDeparted(const Request& request);
 
 // Throws error 361 unless `ns` is the collection of the call's `collectionUUID`.
 void CheckCollectionUuid(Call& call, std::string_view ns);

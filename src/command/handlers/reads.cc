@@ -121,7 +121,8 @@ OpenQuery::OpenQuery(Call& call, const Request& request, const Arguments& argume
       .skip = arguments.Count("skip").value_or(0),
       .limit = LimitOf(request, arguments),
       .sort_options = call.service().SortOptions(arguments.Flag("allowDiskUse", true)),
-      .collator = variables.collator()};
+      .collator = variables.collator(),
+      .with_departed = AsksForDeparted(request)};
   if (!projection.empty()) {
     query.with_scores = filter_.has_text() && expr::MayReadScore(projection);
     projection_ = project::Projection::ForFind(projection, &filter_,

@@ -92,9 +92,12 @@ MergeWrites PlanMerge(const write::MergeRule& rule, std::span<const bson::Docume
       continue;
     }
     const auto filter = filter::Filter::Parse(spec, rule.variables().Collated(collator));
-    const auto plan =
-        query::Open(snapshot, rule.ns(),
-                    {.filter = &filter, .limit = 1, .any_order = true, .collator = collator});
+    const auto plan = query::Open(snapshot, rule.ns(),
+                                  {.filter = &filter,
+                                   .limit = 1,
+                                   .any_order = true,
+                                   .collator = collator,
+                                   .with_departed = true});
     if (const std::optional<bson::View> stored = plan->Next(op)) {
       const std::string id = bson::Key((*stored)["_id"]);
       const auto last = last_update_by_id.find(id);

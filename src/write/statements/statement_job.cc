@@ -337,10 +337,12 @@ void StatementJob::Plan() {
   const std::string_view ns = Find(*snapshot, progress_.collection).ns;
   query::Query query{.filter = &unvisited_,
                      .hint = statement_.hint,
-                     .sort_options = {.spill_directory = services_.options.spill_directory}};
+                     .sort_options = {.spill_directory = services_.options.spill_directory},
+                     .with_departed = true};
   if (progress_.id == 0) {
     progress_.total = query::Count(snapshot, ns, query, operation_);
-    const auto greatest = OpenById(snapshot, ns, {.limit = 1}, /*ascending=*/false);
+    const auto greatest =
+        OpenById(snapshot, ns, {.limit = 1, .with_departed = true}, /*ascending=*/false);
     if (const auto document = greatest->Next(operation_)) {
       progress_.range.last = bson::Builder().Add("_id", (*document)["_id"]).Finish();
     }

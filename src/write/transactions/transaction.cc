@@ -198,7 +198,8 @@ Transaction::Effects Transaction::Evaluate(std::string_view ns, const Action& ac
                                    .limit = statement.multi ? 0 : 1,
                                    .any_order = true,
                                    .strict_hint = true,
-                                   .collator = action.collator()});
+                                   .collator = action.collator(),
+                                   .with_departed = true});
     while (const auto document = plan->Next(operation)) consider(document);
   } else if (action.id_key()) {
     consider(Fetch(view->Find(ns), *action.id_key(), record));

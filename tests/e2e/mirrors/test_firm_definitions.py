@@ -88,16 +88,15 @@ def test_a_discarded_move_can_begin_again(sets, make_mirror, source_answers):
     assert new.c.index_information() == old.c.index_information()
 
 
-def test_a_filter_that_names_a_departed_firm_in_each_clause_is_refused(sets, make_mirror):
+def test_a_filter_that_names_a_departed_firm_in_any_clause_is_refused(sets, make_mirror):
     """KB1540"""
     move(make_mirror, *sets, *WHERE).command("remove", *WHERE)
     c, update = sets[0].client.shop.c, {"$set": {"paid": True}}
     either = {"$or": [{"a": 1, **FIRM}, {"b": 1, **FIRM}]}
-    for where in (either, {"c": 1, **either}, {"firm": {"$in": [42, 42.0]}}):
+    among_others = ({"$or": [{"a": 1, **FIRM}, {"firm": 43}]}, {"firm": {"$in": [42, 43]}})
+    for where in (either, {"c": 1, **either}, {"firm": {"$in": [42, 42.0]}}, *among_others):
         with refused(BLOCKED):
             c.update_many(where, update)
-    for where in ({"$or": [{"a": 1, **FIRM}, {"firm": 43}]}, {"firm": {"$in": [42, 43]}}):
-        assert c.update_many(where, update).matched_count == 5
     assert c.update_many({"$nor": [FIRM]}, update).matched_count == 5
 
 
@@ -165,7 +164,7 @@ def test_a_collection_that_a_move_makes_has_its_expiry_before_its_documents(sets
     seen = []
 
     def before(command):
-        if command.get("find") == "c" and not seen:
+        if command.get("find") == "c" and "collectionUUID" in command and not seen:  # The copy.
             seen.append(new.c.index_information())
             new.c.insert_one({"firm": 7})
 

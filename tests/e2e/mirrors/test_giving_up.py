@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 from bson import decode_iter
 from harness import TIMEOUT, underway
-from mirror_tools import BODY_OFFSET, assert_equal, contents
+from mirror_tools import BODY_OFFSET, assert_equal, contents, documents
 from mongodb import MongoSet
 from relay import relay, reply_to
 from write_blocks import fails, lift_by_hand, move, writers
@@ -114,12 +114,12 @@ def test_a_firm_whose_way_back_is_given_up_can_be_removed_and_stays_refused(old,
     outward = move(make_mirror, old, new, *WHERE)
     new.client.shop.later.insert_one(dict(FIRM))
     back = make_mirror(new, old, *WHERE).start()
-    back.wait_until(lambda: old.client.shop.later.find_one()).command("abort")
+    back.wait_until(lambda: documents(old.client.shop.later)).command("abort")
     assert "abort --discard" in fails(outward, "remove", *WHERE)
     back.command("abort", "--discard")
     assert "Deleted 6 " in outward.command("remove", *WHERE).stdout
     back.start().following().command("abort", "--discard")
-    assert not old.client.shop.c.find_one(FIRM)
+    assert not documents(old.client.shop.c, FIRM)
     assert writers(old, new, document=FIRM) == [new]
 
 

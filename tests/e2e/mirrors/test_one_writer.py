@@ -136,6 +136,7 @@ def test_a_second_move_does_not_carry_a_firm_that_has_left(old, new, make_set, m
     first = move(make_mirror, old, new, "--where", '{"firm": 42}')
     for command in ("check", "finish"):
         assert "another mirror" in fails(second, command, "--where", where)
+    old.client.shop.c.insert_one({"firm": 44})
     first.command("check", "--where", '{"firm": 44}')
 
 

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import wait_until
 from merge_tools import ROWS, control, load, midway
-from mirror_tools import BLOCKED, assert_equal, watched_mirror
+from mirror_tools import BLOCKED, assert_equal, documents, watched_mirror
 from replica_tools import running_out, unfinished_output
 
 
@@ -125,7 +125,7 @@ def test_a_collection_that_is_merely_named_like_an_output_moves(make_set, make_m
     mine = unfinished_output(source.client.shop, 1)
     mine.insert_one({"firm": 1})
     make_mirror(source, target, *scope).start().following().finish()
-    assert list(target.client.shop[mine.name].find()) == list(mine.find())
+    assert documents(target.client.shop[mine.name]) == documents(mine) != []
 
 
 def test_finish_waits_for_a_merge_that_runs_as_a_job(make_set, make_mirror):

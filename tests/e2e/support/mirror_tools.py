@@ -16,6 +16,7 @@ from relay import relay
 
 BLOCKED = 371
 BODY_OFFSET = 21
+WITH_DEPARTED = {"withDeparted": True}  # As a comment, it shows what a moved firm has left behind.
 
 
 class Mirror:
@@ -112,7 +113,7 @@ def watched_mirror(make_mirror, source, target, before, *flags):
 
 def documents(collection, where=None):
     raw = collection.with_options(codec_options=CodecOptions(RawBSONDocument))
-    return sorted(bytes(each.raw) for each in raw.find(where))
+    return sorted(bytes(each.raw) for each in raw.find(where, comment=WITH_DEPARTED))
 
 
 def contents(db):
