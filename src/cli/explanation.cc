@@ -129,6 +129,7 @@ std::string TimeTable(const client::SetJobs& members, int64_t id) {
     }
     for (Phase& phase : phases) {
       Figures& figures = phase.figures;
+      if (figures["seconds"] < kLeastShownSeconds && &phase != &phases.back()) continue;
       Row& row = rows.emplace_back(Row{member.server.address, phase.name, shown(figures["seconds"]),
                                        shown(figures["limitSeconds"])});
       for (const std::string& name : activities) row.push_back(shown(phase.activities[name]));

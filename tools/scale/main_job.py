@@ -20,7 +20,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from pathlib import Path
-from threading import Event
+from threading import Event, Lock
 from typing import Any, TypeVar
 
 import pymongo
@@ -73,7 +73,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--writes", type=int, default=60_000, help="a second")
     add("--reads", type=int, default=300_000, help="a second")
     add("--leader-reads", type=float, default=0.04, help="the leader's share of the reads")
-    add("--sessions", type=int, default=512, help="of each generator")
+    add("--sessions", type=int, default=2048, help="of each generator")
     add("--warm-up", type=float, default=30, help="seconds of traffic that are not measured")
     add("--seconds", type=float, default=30, help="of normal traffic, around each job")
     add("--jobs", type=words, default="index,unique", help=f"in turn, of {', '.join(JOBS)}")
@@ -131,6 +131,7 @@ class Part:
         self.steps = self.client.scale[f"{options.name}.steps"]
         self.out = options.out / options.name
         self.rate_file = self.out / f"{self.port}.rate"
+        self.restarting = Lock()  # Held while the member is down on purpose.
 
     def run(self) -> list[Record]:
         """The part in place 0 returns the results of all."""
@@ -146,8 +147,6 @@ class Part:
                 forget_cached(options.data / str(self.port))
             cleanup.callback(self.member.stop)
             self.member.start()
-            if self.member.pid() is None:
-                raise SystemExit(f"{self.address} ended; see {self.out}/{self.port}.log")
             self.meet("started")
             if self.place == 0:
                 self.load()
@@ -166,6 +165,9 @@ class Part:
             with contextlib.suppress(pymongo.errors.PyMongoError, OSError):
                 if result := condition():
                     return result
+            with self.restarting:
+                if self.member.pid() is None:
+                    raise SystemExit(f"{self.address} ended; see {self.out}/{self.port}.log")
             time.sleep(0.2)
         raise SystemExit(f"{self.address} gave up waiting for {what}")
 
@@ -305,8 +307,9 @@ class Part:
         if job is None:
             return None
         killed = time.time()
-        self.member.kill()
-        self.member.start()
+        with self.restarting:
+            self.member.kill()
+            self.member.start()
         return killed
 
     def migrate(self) -> Record:

@@ -55,7 +55,7 @@ class Span:
         return (total(self.samples[-1]) - total(self.samples[0])) / self.seconds
 
     def counted(self, name: str) -> float:
-        values = [each[name] for each in self.metrics]
+        values = [each.get(name, 0) for each in self.metrics]
         return float(sum(max(0, b - a) for a, b in zip(values, values[1:], strict=False)))
 
     def typical(self, name: str) -> float:
@@ -143,6 +143,10 @@ def use(span: Span) -> dict[str, float]:
         "Requests waiting for a core": span.threads(WAITED, "Requests"),
         "Job waiting for a core": span.threads(WAITED, "Job"),
         "Disk read, MB/s": span.rate("read") / 1e6,
+        "Requests' disk reads, thousands a second": span.counted("table_reads_total")
+        / span.seconds
+        / 1e3,
+        "Of those, direct": span.counted("direct_reads_total") / span.seconds / 1e3,
         "Disk written, MB/s": span.rate("written") / 1e6,
         "Sent, MB/s": span.rate("sent") / 1e6,
         "Compactions due, GB": span.typical("pending_compaction_bytes") / 1e9,

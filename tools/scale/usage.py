@@ -16,6 +16,8 @@ METRICS = (
     "table_bytes",
     "pending_compaction_bytes",
     "column_uncovered_bytes",
+    "table_reads_total",
+    "direct_reads_total",
     "scan_column_rows_total",
     "scan_table_rows_total",
     "background_read_limit_bytes",
