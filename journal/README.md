@@ -69,6 +69,7 @@ The lists below say what each design note decided.
 
 - [Coordinating jobs by state, not by events](design/job-coordination.md): Members report their durable state again and again, and the leader derives the next markers from those reports.
 - [The job engine](design/job-engine.md): A job works in rounds of three seconds, which gives checkpoints, pauses and rate limits in every phase.
+- [Saying where a job's time goes](design/explaining-jobs.md): Each member keeps a timesheet in elapsed seconds, and the limit is the same work on every spare core.
 - [Buffering every write, or only those behind the scan](design/side-buffer-skipping.md): Changes ahead of the scan are not buffered. This saves disk space but no measurable time.
 - [Making a build cheaper and quieter](design/build-speed.md): The cost was processor time and not waits. Our own writer of RocksDB's tables saved the most.
 - [Building an index from columns](design/building-from-columns.md): A build makes keys from plain column values, and packs them for sorting.

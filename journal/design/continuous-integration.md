@@ -33,6 +33,20 @@ build, the older binary and clang-tidy come on top of that, and this run did not
 
 pytest-xdist hands out equal slices, so a list that is merely sorted by length would give every long test to one worker. The long tests are dealt out to the slices instead.
 
+## Three chains in place of two
+
+At 0.6.1 a warm run took 39 minutes, since one chain set its length: the unit tests, the end-to-end tests on three builds in turn, and the timed tests.
+
+The fear that kept two fifths of the cores idle was tried. The 2,253 end-to-end tests of the release build, the timed ones included, ran with 40 workers beside compilers, at a load average of up to 187 on 32 cores.
+The only 14 failures came from the new store version. They used about 80 minutes of processor time, and a worker used a third of a core. So the release and ASan tests now start together, `make test` runs its two halves side by side, and the TSan tests follow the release build's.
+
+| Tried | Result |
+|---|---|
+| Precompiling the standard, fmt and Abseil headers | Six files went from 39.9 to 37.2 s of processor time. Generating code costs more than parsing. Not kept |
+| A setting for the snapshot sessions' five minutes | Not built. The three tests that wait for it start first, and cost no time at the end |
+
+`make test-changed` picks unit suites from ninja's graph. For end-to-end tests it has only a table of subjects, since they all run one binary.
+
 ## Tests that failed now and then
 
 - **A rotten table was not noticed**, in 9 of 80 runs under load. After a restart, a member rewrites its flushed table at its first write, and an idle set had begun to write
