@@ -22,7 +22,7 @@ inline double ShareThroughCache(uint64_t table_bytes, const runtime::Memory& mem
   if (room == 0 || table_bytes <= room || memory.free_bytes > room / kUnusedPart) return 1;
   // About the chance that a block is read again while it is cached.
   const double fit = static_cast<double>(room) / static_cast<double>(table_bytes);
-  return std::max(fit * fit, kLeastShare);
+  return std::max(fit, kLeastShare);
 }
 
 }  // namespace underway::engine

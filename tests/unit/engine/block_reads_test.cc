@@ -36,7 +36,7 @@ TEST(ReadChoice, FollowsTheStoreAndTheMemoryBothWays) {
   const runtime::Memory full{.total_bytes = 16 * kGiB, .available_bytes = 12 * kGiB};
   EXPECT_EQ(ShareThroughCache(12 * kGiB, full), 1);
   EXPECT_GT(ShareThroughCache(13 * kGiB, full), 0.8);
-  EXPECT_DOUBLE_EQ(ShareThroughCache(36 * kGiB, full), 1.0 / 9);
+  EXPECT_DOUBLE_EQ(ShareThroughCache(36 * kGiB, full), 1.0 / 3);
   EXPECT_EQ(ShareThroughCache(2000 * kGiB, full), 1.0 / 32);
   runtime::Memory unused = full;
   unused.free_bytes = 2 * kGiB;
