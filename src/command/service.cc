@@ -39,7 +39,7 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
       tools_pool_("tools", options.query_threads),
       check_pool_("check", kCheckThreads),
       disk_pool_("disk-read", kDiskThreads),
-      block_reads_(std::make_shared<engine::SharedReads>(disk_pool_, options.max_queued_requests)),
+      block_reads_(std::make_shared<engine::SharedReads>(options.max_queued_requests)),
       status_pool_("status", kStatusThreads),
       records_pool_("job-records", kStatusThreads) {
   // Cursors that hold all they may must leave room for requests. A raised limit raises the budget.
@@ -91,6 +91,7 @@ void Service::Stop() {
   });
   streams_->Stop();
   parse_pool_.Stop();
+  block_reads_->pool.Stop();
   disk_pool_.Stop();
   cursor_pool_.Stop();
   listing_pool_.Stop();

@@ -67,11 +67,13 @@ class Misses {
 
 // What the BlockReads of one disk have in common. Thread-safe.
 struct SharedReads {
-  Pool& pool;  // It must stop before the threads do.
   const size_t most_waiting;
   std::atomic<double> share_through_cache = 1;
   std::atomic<size_t> waiting = 0;    // Requests.
   std::atomic<size_t> under_way = 0;  // Blocks.
+  // It must stop before the threads do. It has no other work: behind whole requests its reads would
+  // make the queue stand, and so send ever more requests to their pool.
+  Pool pool{"block-read", 96};
 };
 
 class BlockReads : runtime::EventLoop::Watcher {

@@ -76,7 +76,10 @@ void TableMemory::AddData(Key key, HeldBlock& block) {
 
 bool TableMemory::Reserve(Age age, int64_t bytes, int files) {
   const int eighths = age == Age::kOldest ? 7 : 8;
-  const bool bytes_fit = (bytes_ += bytes) <= most_bytes_ / 8 * eighths;
+  // A table that cannot stay open is opened anew by a pool's thread for each lookup, which costs
+  // far more than a part that comes and goes. So parts never take the room for opening one.
+  const int byte_eighths = files != 0 ? 10 : eighths;
+  const bool bytes_fit = (bytes_ += bytes) <= most_bytes_ / 8 * byte_eighths;
   const bool files_fit = (files_ += files) <= most_files_ / 8 * eighths || files == 0;
   if (!bytes_fit || !files_fit) GiveBack(bytes, files);
   return bytes_fit && files_fit;

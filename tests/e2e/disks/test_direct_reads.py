@@ -1,5 +1,6 @@
 """A member whose store is too large for the kernel's cache reads its blocks directly."""
 
+import contextlib
 import os
 import re
 import urllib.request
@@ -40,14 +41,14 @@ class ColdSet:
         self.cold = self.member.new_client(retryReads=False, readPreference="primary").test.cold
         self.unread = iter(self.stored)
         wait_until(self.reads_directly, "the member to choose direct reads", interval=0.2)
-        self.evict()
 
     def tables(self):
         return list((self.member.dir / "store").glob("*/*.sst"))
 
     def evict(self):
+        """Upkeep may replace or read a table at any time, so this comes before each read."""
         for path in self.tables():
-            with path.open() as table:
+            with contextlib.suppress(FileNotFoundError), path.open() as table:
                 os.fsync(table.fileno())
                 os.posix_fadvise(table.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
@@ -57,11 +58,11 @@ class ColdSet:
 
     def read(self, count):
         for _ in range(count):
+            self.evict()
             document = next(self.unread)
             assert self.cold.find_one({"_id": document["_id"]}) == document
 
     def reads_directly(self):
-        self.evict()
         self.read(2)
         return self.metric("direct_reads_total") > 0
 
@@ -78,6 +79,7 @@ def test_reads_updates_and_queries_get_their_documents(make_set, form):
     before = cold.metric("direct_reads_total")
     cold.read(100)
     for _ in range(100):
+        cold.evict()
         document = next(cold.unread)
         found = cold.cold.find_one_and_update({"_id": document["_id"]}, {"$inc": {"firm": 1}})
         assert found == document
@@ -85,6 +87,7 @@ def test_reads_updates_and_queries_get_their_documents(make_set, form):
     by_id = cold.metric("direct_reads_total")
     assert by_id - before > 130
     for customer in range(30):
+        cold.evict()
         found = sorted(cold.cold.find({"customer": customer}), key=lambda each: each["_id"])
         assert found == cold.stored[customer::150]
     assert cold.metric("direct_reads_total") - by_id > 100
@@ -97,6 +100,7 @@ def test_a_transaction_keeps_its_snapshot_while_it_waits(make_set):
         cold.cold.insert_many({"customer": customer} for customer in range(20))
         before = cold.metric("direct_reads_total")
         for customer in range(20):
+            cold.evict()
             assert len(list(cold.cold.find({"customer": customer}, session=session))) == 10
         assert cold.metric("direct_reads_total") > before
 
@@ -114,26 +118,34 @@ def test_a_leader_whose_direct_reads_hang_hands_over(make_set):
     cold.set.wait_until_healthy()
 
 
-def test_an_outage_is_not_damage(make_set):
+def test_a_direct_read_that_fails_is_tried_the_usual_way(make_set):
     cold = ColdSet(make_set)
-    cold.disk.fail("read", "store")
-    for document in cold.stored[-20:]:
-        with pytest.raises(OperationFailure) as failure:
-            cold.cold.find_one({"_id": document["_id"]})
-        assert failure.value.details["codeName"] == "FileStreamFailed"
+    cold.disk.fail("deny", "store")
+    before = cold.metric("direct_reads_total")
+    cold.read(30)
+    assert cold.metric("direct_reads_total") == before
     cold.disk.heal()
-    cold.read(20)
+    cold.read(30)
+    assert cold.metric("direct_reads_total") > before
     assert "damaged" not in cold.member.log()
 
 
 def test_damage_is_noticed(make_set):
     cold = ColdSet(make_set)
-    victim = cold.stored[COUNT // 2]
-    for table in cold.tables():
-        if (offset := table.read_bytes().find(victim["pad"][1000:1100])) >= 0:
-            overwrite(table, offset)
-    cold.evict()
-    with pytest.raises(OperationFailure) as failure:
-        cold.cold.find_one({"_id": victim["_id"]})
-    assert failure.value.details["codeName"] == "DataCorruptionDetected"
+
+    def meets_damage():
+        """A compaction may have read the block first, and then its output is sound."""
+        victim = next(cold.unread)
+        for table in cold.tables():
+            with contextlib.suppress(FileNotFoundError):
+                if (offset := table.read_bytes().find(victim["pad"][1000:1100])) >= 0:
+                    overwrite(table, offset)
+        cold.evict()
+        try:
+            assert cold.cold.find_one({"_id": victim["_id"]}) == victim
+        except OperationFailure as failure:
+            return failure.details["codeName"]
+        return None
+
+    assert wait_until(meets_damage) == "DataCorruptionDetected"
     await_log(cold.member, "damaged")

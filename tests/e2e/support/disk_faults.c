@@ -6,7 +6,8 @@
 // a directory reports 16 MiB free. With "drip TEXT", their tables are read at 4 MB/s.
 // With "stop TEXT", reads of the log's kind, by pread, do not return.
 // With "thin TEXT", one writeback of a table finds no space, and its bytes are lost. That fault
-// removes the file that names it. With "late TEXT", their direct reads do not end.
+// removes the file that names it. With "late TEXT", their direct reads do not end, and
+// with "deny TEXT" they fail.
 // With SHORT_OF_MEMORY set, the machine seems to have no room to cache files.
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -131,7 +132,7 @@ static void* BeginLate(void* argument) {
 
 // It takes one read at a time, as the kernel may.
 static long Submit(long context, struct iocb* read) {
-  if (Fails("read", read->aio_fildes, EIO)) return -1;
+  if (Fails("read", read->aio_fildes, EIO) || Fails("deny", read->aio_fildes, EIO)) return -1;
   if (!Fails("late", read->aio_fildes, 0)) {
     return Call(SYS_io_submit, (long[6]){context, 1, (long)&read});
   }

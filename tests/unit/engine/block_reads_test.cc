@@ -78,7 +78,7 @@ class BlockReadsTest : public testing::Test {
     OnLoop([this] { BlockReads::Attach(shared_); });
   }
   void TearDown() override {
-    pool_.Stop();
+    shared_->pool.Stop();
     loop_.Stop();
   }
 
@@ -144,8 +144,7 @@ class BlockReadsTest : public testing::Test {
   const std::string path_ = directory_.path() / "blocks";
   const std::string bytes_ = RandomBytes(OffsetOf(kBlocks - 1) + kBlock);
   std::shared_ptr<const OpenFile> file_;
-  Pool pool_{"disk-read", 4};
-  const std::shared_ptr<SharedReads> shared_ = std::make_shared<SharedReads>(pool_, 1000, 0.0);
+  const std::shared_ptr<SharedReads> shared_ = std::make_shared<SharedReads>(1000, 0.0);
   runtime::EventLoop loop_;
   const int64_t direct_before_ = DirectCount();
 };

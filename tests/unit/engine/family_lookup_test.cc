@@ -202,6 +202,16 @@ TEST_P(FamilyLookupTest, ARefusedSearchGoesOnThoughItsTablesAreReplaced) {
   EXPECT_EQ(value.ToString(), AskRocksDb(1, nullptr));
 }
 
+// KB1958. A table that is not open can be read only by a thread that may wait.
+TEST(TableMemory, PartsLeaveRoomToOpenTables) {
+  TableMemory memory(NewBlockCache(1 << 20), 1000);
+  while (memory.Reserve(TableMemory::Age::kYoung, 100)) {
+  }
+  EXPECT_TRUE(memory.Reserve(TableMemory::Age::kYoung, 50'000, 1));
+  EXPECT_TRUE(memory.Reserve(TableMemory::Age::kOldest, 50'000, 1));
+  EXPECT_FALSE(memory.Reserve(TableMemory::Age::kYoung, 1 << 20, 1));
+}
+
 TEST_P(FamilyLookupTest, DamageToAnyByteNeverChangesAnAnswer) {
   for (int key = 0; key < 8; ++key) Put(key, fmt::format("{:100}", key));
   Flush();
