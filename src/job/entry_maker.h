@@ -120,38 +120,21 @@ class EntryMaker {
     const size_t base_size = group.keys()[first].size() - scan.key().size();
     const uint32_t end = first + most;
     const size_t room = 1 + slot.plain->MostRowBytes({});
-    uint32_t row = first;
-    // Goes on for as long as `write` makes an entry. False if the sink is full.
-    const auto make = [&](auto write) __attribute__((always_inline)) {
-      while (row < end) {
-        std::string_view document_key = group.keys()[row];
-        document_key.remove_prefix(base_size);
-        char* const at = sink.Reserve(room + document_key.size());
-        at[0] = static_cast<char>(slot.number);
-        sort::Fields fields;
-        const auto sizes = write(group.top(row), document_key, at + 1,
-                                 [&](size_t i, size_t size) { fields.SetEnd(i, 1 + size); });
-        if (!sizes) break;
-        if (sizes->key != 0) Commit(*sizes, fields, sink);
-        ++row;
-        if (sink.full()) return false;
-      }
-      return true;
-    };
     store::PlainEntry& plain = *slot.plain;
-    const auto by_pattern = [&](auto... arguments) __attribute__((always_inline)) {
-      return plain.WriteByPattern(arguments...);
-    };
-    const bool full = plain.BindPattern(roots) && !make(by_pattern);
-    if (row != first) AddMarks(slot, plain.PatternMarks(), sink);
-    if (full) return row - first;
-    make([&](column::Slot top, std::string_view document_key, char* at, auto ended) {
-      const auto sizes = plain.WriteRow(roots, top, slot.values, document_key, at, ended);
-      if (row + 1 == end && sizes && sizes->key != 0) {
-        plain.SetPattern(roots, top, {at + sizes->key, sizes->value});
-      }
-      return sizes;
-    });
+    uint32_t row = first;
+    while (row < end) {
+      std::string_view document_key = group.keys()[row];
+      document_key.remove_prefix(base_size);
+      char* const at = sink.Reserve(room + document_key.size());
+      at[0] = static_cast<char>(slot.number);
+      sort::Fields fields;
+      const auto sizes = plain.WriteRow(roots, group.top(row), slot.values, document_key, at + 1,
+                                        [&](size_t i, size_t size) { fields.SetEnd(i, 1 + size); });
+      if (!sizes) break;
+      if (sizes->key != 0) Commit(*sizes, fields, sink);
+      ++row;
+      if (sink.full()) break;
+    }
     if (const uint32_t marks = plain.TakeMarks(); row != first) AddMarks(slot, marks, sink);
     return row - first;
   }

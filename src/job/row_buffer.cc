@@ -49,11 +49,17 @@ int BitsOf(int64_t least, int64_t most) {
   return static_cast<int>(std::bit_width(static_cast<uint64_t>(most) - least));
 }
 
+// Its rank and its type.
+uint32_t ShapeOf(const Slot& slot) {
+  static_assert(offsetof(Slot, rank) == 4 && offsetof(Slot, size) == 7);
+  return std::bit_cast<uint64_t>(slot) >> 32 & 0xffffff;
+}
+
 // How many of the slots have the first one's type and rank.
 uint32_t CountAlike(const Slot* slots, uint32_t count) {
   uint32_t alike = 1;
-  const uint32_t shape = store::PlainEntry::ShapeOf(slots[0]);
-  while (alike < count && store::PlainEntry::ShapeOf(slots[alike]) == shape) ++alike;
+  const uint32_t shape = ShapeOf(slots[0]);
+  while (alike < count && ShapeOf(slots[alike]) == shape) ++alike;
   return alike;
 }
 
@@ -127,7 +133,8 @@ void RowBuffer::PlanPacking(std::span<const uint32_t> rows, const column::Group&
   for (size_t i = 0; i < std::min(fields_.size(), most_packed_); ++i) {
     const Field& field = fields_[i];
     Packed packed;
-    if (!IsNumber(field.type)) packed.numbers.emplace(field.type, field.descending);
+    const bool sized = field.type == Type::kString || field.type == Type::kBinary;
+    if (!IsNumber(field.type)) packed.numbers.emplace(sized ? sizeof(uint32_t) : 0);
     for (const uint32_t row : rows) {
       CHECK(Bind(group, row, 1) == 1);
       const std::string_view bytes(field.bytes + field.slots->at, field.slots->size);
@@ -240,7 +247,7 @@ bool RowBuffer::PutNumbers(uint32_t rows) {
     if (!packed.numbers) {
       fields_[i].type == Type::kInt32 ? put([](auto v) { return Load<int32_t>(v.data()); })
                                       : put([](auto v) { return Load<int64_t>(v.data()); });
-    } else if (packed.numbers->size() + rows <= ValueNumbers::kMostValues) {
+    } else if (packed.numbers->size() + rows <= sort::Dictionary::kMostValues) {
       put([&](auto v) { return static_cast<int64_t>(packed.numbers->Number(v)); });
     } else {
       bits = kWordBits + 1;
@@ -257,6 +264,26 @@ bool RowBuffer::PutNumbers(uint32_t rows) {
   return true;
 }
 
+// Returns the ranks by number. Values past `most` came from rows that were not taken.
+std::vector<uint16_t> RowBuffer::Rank(const Field& field, Packed& packed) {
+  std::vector<std::string_view> keys(packed.most + 1);
+  const auto value = [&](size_t number) {
+    return bson::Value(field.type, (*packed.numbers)[number]);
+  };
+  size_t room = kPaddingBytes;
+  for (size_t number = 0; number < keys.size(); ++number) room += bson::MostKeyBytes(value(number));
+  packed.key_bytes.reserve(room);
+  char* at = packed.key_bytes.data();
+  for (size_t number = 0; number < keys.size(); ++number) {
+    char* const end = bson::WriteKey(at, value(number), field.descending);
+    keys[number] = {std::exchange(at, end), end};
+  }
+  std::vector<uint16_t> ranks = sort::Ranks(keys);
+  packed.keys.resize(keys.size());
+  for (size_t number = 0; number < keys.size(); ++number) packed.keys[ranks[number]] = keys[number];
+  return ranks;
+}
+
 void RowBuffer::Sort() {
   if (count_ == 0) return;
   packed_rows.Add(static_cast<int64_t>(count_));
@@ -268,8 +295,8 @@ void RowBuffer::Sort() {
     packed.shift = static_cast<int>(std::exchange(shift, shift + packed.bits) % kWordBits);
     size_t most_bytes = kMostNumberKeyBytes;
     if (packed.numbers) {
-      ranks[i] = packed.numbers->Rank(packed.most + 1);
-      most_bytes = std::ranges::max(packed.numbers->keys(), {}, &std::string_view::size).size();
+      ranks[i] = Rank(fields_[i], packed);
+      most_bytes = std::ranges::max(packed.keys, {}, &std::string_view::size).size();
     }
     entry_room_ += most_bytes;
   }
@@ -338,7 +365,7 @@ bool RowBuffer::MakeEntries() {
       });
     };
     if (packed.numbers) {
-      write([keys = packed.numbers->keys().data()](char* at, uint64_t rank) {
+      write([keys = packed.keys.data()](char* at, uint64_t rank) {
         return CopyPadded(at, keys[rank].data(), keys[rank].size());
       });
     } else if (fields_[i].type == Type::kInt32) {

@@ -19,7 +19,7 @@
 #include <vector>
 
 #include "index/keys.h"
-#include "job/value_numbers.h"
+#include "sort/dictionary.h"
 #include "sort/sort_buffer.h"
 #include "store/documents/document_scan.h"
 #include "store/key_order.h"
@@ -75,9 +75,12 @@ class RowBuffer {
   };
   // The same for one that is packed.
   struct Packed {
-    std::optional<ValueNumbers> numbers;  // None for an integer or a date.
+    std::optional<sort::Dictionary> numbers;  // None for an integer or a date.
     int64_t least = INT64_MAX, most = INT64_MIN;
-    int bits = 0, shift = 0;  // Once sorted.
+    // Once sorted.
+    int bits = 0, shift = 0;
+    ByteBuffer key_bytes;
+    std::vector<std::string_view> keys;  // Of the numbered values, by rank. They are padded.
   };
 
   bool Plan(store::DocumentScan& scan);
@@ -90,6 +93,7 @@ class RowBuffer {
   uint64_t* row(size_t number) { return others_.lent() + number * row_words(); }
   size_t row_words() const { return std::max<size_t>(packed_.size(), 1) + rest_words_; }
 
+  static std::vector<uint16_t> Rank(const Field& field, Packed& packed);
   void Sort();
   bool HasNext() { return next_ < made_ || MakeEntries(); }
   bool MakeEntries();

@@ -1,13 +1,11 @@
 #include "sort/packing.h"
 
-#include <array>
 #include <bit>
-#include <numeric>
 #include <optional>
 #include <string_view>
 #include <vector>
 
-#include "base/short_bytes.h"
+#include "sort/dictionary.h"
 
 namespace underway::sort {
 namespace {
@@ -15,64 +13,7 @@ namespace {
 constexpr int kWordBits = 64;
 constexpr size_t kWordBytes = 8;
 constexpr ptrdiff_t kRefsPerYield = 4096;
-
-// Numbers the distinct values of a field, unless they are too many to sort in a moment.
-class Dictionary {
- public:
-  bool full() const { return values_.size() == kMostValues; }
-
-  // Not while it is full. It reads sixteen bytes even of a shorter value.
-  [[gnu::always_inline]] uint64_t Number(const char* bytes, size_t size) {
-    const Value value{WordAt(bytes, size),
-                      WordAt(bytes + kWordBytes, std::max(size, kWordBytes) - kWordBytes),
-                      {bytes, size}};
-    constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
-    uint64_t hash = __builtin_bswap64(value.first) * kOdd ^ __builtin_bswap64(value.second);
-    for (size_t at = 2 * kWordBytes; at < size; at += kWordBytes) {
-      hash = std::rotl(hash, 23) * kOdd ^ WordAt(bytes + at, size - at);
-    }
-    for (size_t at = hash * kOdd >> (kWordBits - kSlotBits);; ++at) {
-      uint16_t& slot = slots_[at % slots_.size()];
-      if (slot == 0) [[unlikely]] {
-        values_.push_back(value);
-        slot = values_.size();
-      }
-      if (values_[slot - 1] == value) [[likely]] {
-        return slot - 1;
-      }
-    }
-  }
-
-  // By number.
-  std::vector<uint16_t> Ranks() const {
-    std::vector<uint16_t> order(values_.size());
-    std::iota(order.begin(), order.end(), 0);
-    std::ranges::sort(order, [&](uint16_t a, uint16_t b) { return values_[a] < values_[b]; });
-    std::vector<uint16_t> ranks(order.size());
-    for (size_t rank = 0; rank < order.size(); ++rank) ranks[order[rank]] = rank;
-    return ranks;
-  }
-
- private:
-  static constexpr size_t kMostValues = 2048;
-  static constexpr int kSlotBits = 13;
-
-  struct Value {
-    uint64_t first, second;  // As no value is a prefix of another, these tell short ones apart.
-    std::string_view bytes;
-
-    bool operator==(const Value& other) const {
-      return ((first ^ other.first) | (second ^ other.second)) == 0 &&
-             (bytes.size() <= 2 * kWordBytes || SameBytes(bytes, other.bytes));
-    }
-    bool operator<(const Value& other) const {
-      return first != other.first ? first < other.first : bytes < other.bytes;
-    }
-  };
-
-  std::vector<Value> values_;
-  std::array<uint16_t, size_t{1} << kSlotBits> slots_{};  // One more than a number, or 0.
-};
+constexpr size_t kMostRankedValues = 2048;  // More take longer to look up than to sort by.
 
 class Packer {
  public:
@@ -190,16 +131,18 @@ class Packer {
     const char* const keys = keys_;
     uint64_t* to = codes_;
     for (const Ref& ref : refs_) {
-      if (dictionary.full()) return {};
+      if (dictionary.size() == kMostRankedValues) return {};
       if ((to - codes_) % kRefsPerYield == 0) runtime::Yield();
       PrefetchLater(&ref);
       PrefetchLater(to);
       PrefetchLater(keys + ref.offset);
       const Fields fields = HeaderOf(keys, ref).fields;
       const size_t begin = fields.begin(field);
-      *to++ = dictionary.Number(keys + ref.offset + begin, fields.end(field) - begin);
+      *to++ = dictionary.Number({keys + ref.offset + begin, fields.end(field) - begin});
     }
-    return dictionary.Ranks();
+    std::vector<std::string_view> values(dictionary.size());
+    for (size_t number = 0; number < values.size(); ++number) values[number] = dictionary[number];
+    return Ranks(values);
   }
 
   // Adds as many of each code's high bits as fit. If all do, equal words agree up to `depth`.

@@ -72,7 +72,6 @@ class PlainEntry {
     for (size_t i = 0; i < values.size(); ++i) NoteMarks(values[i].value, i);
     return TakeMarks();
   }
-  uint32_t PatternMarks() const { return pattern_marks_; }
   // Those that WriteRow has met since the last call.
   uint32_t TakeMarks() { return std::exchange(marks_, 0); }
 
@@ -119,55 +118,6 @@ class PlainEntry {
       hint_of_ranks_ = Hint(values);
     }
     return LeavesOut(values) ? Sizes() : WriteRest(begin, at, document_key, Hint(values));
-  }
-
-  // Rows whose fields have the same types and places need none of WriteRow's checks, and share a
-  // hint. This takes a row that WriteRow has just written as their pattern, if it can be one.
-  void SetPattern(const column::Group::Step* const* roots, column::Slot top,
-                  std::string_view value) {
-    pattern_size_ = pattern_marks_ = 0;
-    if (slots_.size() > pattern_.size() || generator_.dotted()) return;
-    for (size_t i = 0; i < slots_.size(); ++i) {
-      const column::Slot slot = (*roots[i]->field)[top.at];
-      if (!SurvivesKey(slot.type)) return;
-      if (generator_.keeps_marks()) pattern_marks_ |= index::MarksOf({slot.type, {}}, i);
-      pattern_[i] = {.shape = ShapeOf(slot), .descending = generator_.fields()[i].descending};
-    }
-    Reader rest(value);
-    rest.Varint();
-    pattern_hint_.assign(rest.rest());
-    pattern_size_ = slots_.size();
-  }
-
-  // Whether there is a pattern that rows of this group may follow.
-  bool BindPattern(const column::Group::Step* const* roots) {
-    for (size_t i = 0; i < pattern_size_; ++i) {
-      const column::Group::Step& step = *roots[i]->field;
-      if (!step.last) return false;
-      pattern_[i].slots = step.slots;
-      pattern_[i].bytes = step.bytes;
-    }
-    return pattern_size_ != 0;
-  }
-
-  // As WriteRow, for the group that is bound. Gives nothing unless the row follows the pattern.
-  [[gnu::always_inline]] std::optional<Sizes> WriteByPattern(column::Slot top,
-                                                             std::string_view document_key,
-                                                             char* const begin, auto ended) const {
-    if (top.type != bson::Type::kDocument) return std::nullopt;
-    char* at = begin;
-    *at++ = static_cast<char>(Section::kData);
-    const size_t count = pattern_size_;
-#pragma GCC unroll 4  // So that each field's branches learn its type.
-    for (size_t i = 0; i < kMostPatternFields; ++i) {
-      if (i == count) break;
-      const PatternField& field = pattern_[i];
-      const column::Slot& slot = field.slots[top.at];
-      if (ShapeOf(slot) != field.shape) return std::nullopt;
-      at = WriteColumnKey(at, {slot.type, {field.bytes + slot.at, slot.size}}, field.descending);
-      ended(i, at - begin);
-    }
-    return WriteRest(begin, at, document_key, pattern_hint_.view());
   }
 
   // Of a document whose paths meet no array. It lasts until the next.
@@ -217,22 +167,8 @@ class PlainEntry {
     return bson::WriteKey(at, value, descending);
   }
 
-  // Its rank and its type.
-  static uint32_t ShapeOf(const column::Slot& slot) {
-    static_assert(offsetof(column::Slot, rank) == 4 && offsetof(column::Slot, size) == 7);
-    return std::bit_cast<uint64_t>(slot) >> 32 & 0xffffff;
-  }
-
  private:
   static constexpr size_t kRankBits = 8 * sizeof(column::Slot::rank);
-  static constexpr size_t kMostPatternFields = 4;
-
-  struct PatternField {
-    const column::Slot* slots;
-    const char* bytes;
-    uint32_t shape;
-    bool descending;
-  };
 
   [[gnu::always_inline]] void NoteMarks(bson::Value value, size_t field) {
     if (value.is(bson::Type::kNull) || value.is(bson::Type::kUndefined)) [[unlikely]] {
@@ -249,13 +185,12 @@ class PlainEntry {
   }
 
   // Whether its key surely decodes to the same value.
-  static bool SurvivesKey(bson::Value value) { return SurvivesKey(value.type()); }
-  static bool SurvivesKey(bson::Type type) {
+  static bool SurvivesKey(bson::Value value) {
     using enum bson::Type;
     constexpr auto kTypes = [](auto... types) { return ((1U << static_cast<int>(types)) | ...); }(
                                 kInt32, kString, kDate, kObjectId, kBinary, kBool, kNull);
     // The two types past 31 fall on a bit that is not set.
-    return (kTypes >> (static_cast<int>(type) & 31) & 1) != 0;
+    return (kTypes >> (static_cast<int>(value.type()) & 31) & 1) != 0;
   }
 
   std::string_view MakeHint(Values values) {
@@ -280,10 +215,6 @@ class PlainEntry {
   uint32_t marks_ = 0;
   std::optional<uint64_t> last_ranks_;
   std::string hint_of_ranks_;
-  std::array<PatternField, kMostPatternFields> pattern_{};
-  size_t pattern_size_ = 0;
-  uint32_t pattern_marks_ = 0;
-  ByteBuffer pattern_hint_;
 };
 
 }  // namespace underway::store

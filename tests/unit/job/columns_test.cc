@@ -2,7 +2,7 @@
 #include "base/metrics.h"
 #include "bson/json.h"
 #include "job/sample.h"
-#include "job/value_numbers.h"
+#include "sort/dictionary.h"
 #include "support/random_bson.h"
 #include "unit/job/fixture.h"
 
@@ -234,7 +234,7 @@ TEST_F(ColumnsTest, RowsThatAreSortedAsNumbersGiveTheEntriesOfTheirDocuments) {
 }
 
 TEST_F(ColumnsTest, AFieldWhoseValuesStopRepeatingIsNoLongerPacked) {
-  constexpr int kMany = 4 * ValueNumbers::kMostValues;
+  constexpr int kMany = 4 * sort::Dictionary::kMostValues;
   options_.threads = 1;
   db_->Change(catalog::CreateCollection{kNs, kFormat1});
   test::RandomBson random(0);
@@ -249,7 +249,7 @@ TEST_F(ColumnsTest, AFieldWhoseValuesStopRepeatingIsNoLongerPacked) {
   const catalog::JobId job = StartBuild({Spec("a", R"({"a": -1})")});
   while (Advance()) continue;
   ExpectTheDefinitionsEntries(job);
-  EXPECT_GT(PackedRows() - before, ValueNumbers::kMostValues);
+  EXPECT_GT(PackedRows() - before, sort::Dictionary::kMostValues);
 }
 
 // Few names and values, so that fields often pass through one array and keys often repeat.
