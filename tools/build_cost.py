@@ -30,6 +30,7 @@ from shapes import Document, Index
 
 ROOT = Path(__file__).resolve().parents[1]
 INVOICE_INDEX = Index("invoices", {"firm": 1, "status": 1, "due": 1})
+UNIQUE_INDEX = Index("invoices", INVOICE_INDEX.key | {"number": 1}, {"unique": True})
 LOAD_BATCH = 5000
 IDLE_CORES = 0.05
 MOST_SETTLING_SECONDS = 600
@@ -64,6 +65,7 @@ class Server:
     uri: str
     pid: int
     client: pymongo.MongoClient[Document]
+    document_bytes: int = 1000
 
     def spent(self) -> Cost:
         process_clock = (~self.pid << 3) | 2  # As clock_getcpuclockid makes it.
@@ -83,6 +85,7 @@ class Server:
 
     def generator(self, documents: int, *flags: str) -> list[str]:
         command = [str(self.system.binary), "bench", "--reuse", f"--uri={self.uri}"]
+        command.append(f"--document-bytes={self.document_bytes}")
         return [*command, f"--documents={documents}", *flags]
 
     def load(self, collection: str, documents: int, storage_format: int = 1) -> None:
@@ -178,6 +181,8 @@ def main() -> None:
     add("--shapes", action="store_true", help="the ten indexes of shapes.py, not the invoices' one")
     add("--odd-shapes", action="store_true", help="likewise those of odd_shapes.py")
     add("--documents", type=int, default=4_000_000, help="in each collection")
+    add("--document-bytes", type=int, default=1000, help="of each invoice")
+    add("--unique", action="store_true", help="also build a unique index of the invoices")
     add("--format", type=int, choices=[1, 2], default=1, help="the invoices' storage format")
     add("--updates", type=int, default=0, help="writes to the invoices a second, beside reads")
     add("--update-seconds", type=float, default=20, help="of those before each build")
@@ -192,7 +197,7 @@ def main() -> None:
     indexes = shapes.INDEXES * options.shapes + odd_shapes.INDEXES * options.odd_shapes
     if indexes and options.updates:
         parser.error("--updates is for the invoices")
-    indexes = indexes or [INVOICE_INDEX]
+    indexes = indexes or [INVOICE_INDEX, *[UNIQUE_INDEX] * options.unique]
     systems = [System("baseline", options.baseline)] if options.baseline else []
     systems.append(System("Underway", options.underway))
     cores = sorted(os.sched_getaffinity(0))[-options.cores :]
@@ -204,6 +209,7 @@ def main() -> None:
             for port, system in enumerate(systems, options.port)
         ]
         for server in servers:
+            server.document_bytes = options.document_bytes
             for collection in sorted({index.collection for index in indexes}):
                 server.load(collection, options.documents, options.format)
         print(table(servers, indexes, options))
