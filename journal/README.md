@@ -30,7 +30,7 @@ The lists below say what each design note decided.
 - [Reading a document that is not in memory](design/cold-reads.md): Fetch it before its request runs, since unwinding and the second run cost more than the pool. Then look it up without RocksDB, in batches.
 - [Tuning the store](design/storage-tuning.md): A cache of the latest values and a lock-free block cache won. Smaller blocks and no compression lost.
 - [The key encoding](design/key-encoding.md): A number's key is its whole part, then the double below it, then digits only if needed.
-- [Column files](design/column-files.md): Each table has a file of columns beside it, and a scan of that file gives documents cut down to the paths that it needs.
+- [Column files](design/column-files.md): Each table has a file of columns beside it, and a scan of that file gives documents cut down to the paths that it needs. Every short field has one.
 - [One collection for each firm](design/many-collections.md): The catalog is made of persistent maps and stored in parts, so a change does not pay for every collection.
 - [Debian's RocksDB or the newest](design/rocksdb-version.md): Debian's stays, since the newest gained nothing that showed through the noise.
 - [One sweeper for all dead data](design/dead-data.md): One sweeper estimates dead bytes and frees them by the disk's pressure, and snapshots end only if they keep a disk full.
@@ -72,6 +72,8 @@ The lists below say what each design note decided.
 - [Saying where a job's time goes](design/explaining-jobs.md): Each member keeps a timesheet in elapsed seconds, and the limit is the same work on every spare core.
 - [Buffering every write, or only those behind the scan](design/side-buffer-skipping.md): Changes ahead of the scan are not buffered. This saves disk space but no measurable time.
 - [Making a build cheaper and quieter](design/build-speed.md): The cost was processor time and not waits. Our own writer of RocksDB's tables saved the most.
+- [Less work for each document of a build](design/build-work.md): Rows of one shape are sorted as numbers, and on a slow disk runs are stored as planes of bytes.
+- [Members share a scan](design/shared-scans.md): A design, not yet built, in which a member takes another's runs if it buffered their range in time.
 - [Building an index from columns](design/building-from-columns.md): A build makes keys from plain column values, and packs them for sorting.
 - [Telling histories apart](design/history-id.md): Each term has a random id, which the store saves with its position, and a pure function decides a start.
 - [Replacing an index](design/index-replacement.md): The catalog keeps the old index as retired until every voter has its successor.

@@ -26,7 +26,7 @@ stays above the previous field's, and ranks settle after a few rows.
 only its newest versions matter, or it was written during the scan, which is rare. The second kind is read as rows. This also settles ingested tables,
 whose records all say 0: the table's own metadata says whether a snapshot sees it. The store has no range deletions.
 
-**A budget, not every path.** By their sizes, an invoice's short values would come to over a quarter of its table, and the limit was 12%. So each group
+**A budget, not every path** ([until 0.7.0](#every-short-field)). By their sizes, an invoice's short values would come to over a quarter of its table, and the limit was 12%. So each group
 keeps the cheapest columns that fit 12% of its own table bytes. Cost is weighted by length and by the number of words, so that a UUID or an e-mail
 address outranks a street. What did not fit is not even walked in the next 31 groups. The price is visible in the benchmark: `lines.sku`, five random
 codes of 41 bytes in all, has no column, and neither has the temperature of an 86-byte reading.
@@ -147,3 +147,45 @@ operations a second with columns, and 373,000, 397,000 and 380,000 when built wi
 `tools/peak.py peak --cores 4 --documents 1000000 --seconds 20` on a 32-core EPYC machine, too short a run for compaction to settle.
 
 After an upgrade, an idle member of two cores wrote the columns of 4 million invoices (3.2 GB) in 7 s.
+
+## Every short field
+
+**The problem.** At full size no build of 50 million invoices of 200 bytes used a column file. Such an invoice takes 120 bytes of its table, and 12% of that
+left out `due`. A small document with a random id had no columns at all, since its keys alone passed the budget. A share is the wrong rule: the smaller
+the document, the more of it is short values, and the more documents a terabyte holds.
+
+| Option | Why not, or what it gave |
+|---|---|
+| A larger share | At 45% it would serve these shapes, and fill the files of large documents with prose |
+| A least number of bytes for each row | It keeps prose in small documents, and still drops fields from wide records |
+| Learn from the indexes that users build | The first build, which is the one that matters, has no columns |
+| **Short values always, and the share for the rest** | Chosen. The size has no fixed bound, but the files give way on a full disk |
+
+*Short* is a mean of up to 64 bytes, or 32 for three or more words. An array of such values counts up to 72 stored bytes a document, so that a list of codes has a
+column and a vector does not. Anything that costs 8 bytes for each document that has it, or 2 for each row, is kept too. A group of under 16 rows keeps to the
+share or has no columns, since a table of many tiny collections would otherwise be mostly directories.
+
+**Paying only for what is lacking.** A value without a column is only in the table, so the least that a scan can read is the blocks that hold one. A dropped
+column now keeps its runs, with every type changed to *unfit*. That needed no change in the reader. If most rows have the field, the column is left out as before.
+The gain is small unless the field is rare or clustered. With prose in 2% of the payments, the scan still read every block of 16 KB, though in 252 ns and not 372.
+That is why rare fields are now kept, whatever their length: the same scan takes 92 ns and 24 bytes.
+
+**Ids.** The column of `_id` repeated the group's keys. An ObjectId, a string or a binary that ends its key now stores only its size. That saves 17 bytes for
+a UUID. The events' files fell from 8.2% to 6.6% with it, though they gained columns.
+
+**Old files** have the same layout, so they are read until upkeep has replaced them. Taking them for damaged would have left a member of 2 TB without columns for
+hours after its upgrade. An idle member replaced those of 25 million invoices (3 GB) in 12 s.
+
+Each cell gives 0.6.1 and then this design, from `columns_bench --documents 1000000 --updates 600000` in a memory file system. Scans follow the updates.
+
+| Shape | Paths | Scan, bytes | Scan, ns | Files, % of the tables | Bytes written for a load | For an update |
+|---|---|--:|--:|--:|--:|--:|
+| Invoices, 200 B | `firm`, `status`, `due` | 196; **11** | 348; 99 | 10.8; 22.1 | 171; 187 | 120; 135 |
+| Payments, 208 B, nested, with UUIDs as ids | `account`, `at` | 183; **36** | 431; 155 | 0; 37.3 | 147; 201 | 184; 252 |
+| Readings, 86 B, with ObjectIds | `sensor`, `at` | 60; **5.5** | 221; 63 | 8.7; 41.2 | 62; 81 | 38; 48 |
+| Records, 786 B, of 120 optional fields | `f90`, `f7` | 1,109; **8.3** | 1,930; 137 | 10.8; 42.3 | 1,533; 1,969 | 727; 933 |
+| Invoices, 1 KB | `lines.sku` | 809; **41** | 684; 232 | 10.1; 19.6 | 1,492; 1,620 | 2,147; 2,331 |
+| Orders, 1 KB | `tenant`, `state`, `createdAt` | 5.5; 5.5 | 79; 80 | 9.7; 9.5 | 1,595; 1,593 | 2,375; 2,371 |
+| Events, 1 KB | `user`, `at` | 24; 24 | 50; 74 | 8.2; 6.6 | 2,081; 2,052 | 3,061; 3,018 |
+
+The machine was busy, so times are rough, and bytes are exact. Of the payments' 36 bytes, about 22 are their random keys, which every scan needs.
