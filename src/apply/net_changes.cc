@@ -1,27 +1,14 @@
 #include "apply/net_changes.h"
 
 #include "bson/key.h"
-#include "effect/patch.h"
+#include "bson/overlay.h"
 #include "store/documents/deferred.h"
 
 namespace underway::apply {
 namespace {
 
-// Otherwise the buffer would grow with the updates, and not with the documents.
-void DeferAsOnePatch(store::DocumentChange change, store::Batch& batch) {
-  std::string patch(change.patches.front());
-  for (size_t i = 1; i < change.patches.size(); ++i) {
-    patch = effect::ComposePatches(patch, change.patches[i]);
-  }
-  if (change.earlier_patches > 0) {
-    store::Record last;
-    const bool found = change.collection->snapshot().Get(
-        change.collection->layout().deferral->buffer,
-        store::DeferredChange::PatchKey(change.id_key, --change.earlier_patches), last);
-    patch = effect::ComposePatches(found ? last.bytes() : "", patch);
-  }
-  change.patches = {patch};
-  batch.Change(change);
+std::optional<bson::View> DocumentOf(const effect::Write& write) {
+  return write.kind == effect::Kind::kDelete ? std::nullopt : std::optional(write.document);
 }
 
 // See Layout::partial.
@@ -38,19 +25,18 @@ store::Totals TotalsOf(const effect::Write& write) {
   if (write.kind != effect::Kind::kInsert) change = {-1, -int64_t{write.old_bytes}};
   if (write.kind != effect::Kind::kDelete) {
     ++change.count;
-    change.bytes += std::ssize(write.document.bytes());
+    change.bytes += static_cast<int64_t>(write.new_bytes());
   }
   return change;
 }
 
 store::DocumentChange ChangeOf(const store::CollectionView& collection, std::string_view id_key,
                                const effect::Write& write) {
-  const bool deletes = write.kind == effect::Kind::kDelete;
   return {.collection = &collection,
           .id_key = id_key,
           .existed = write.kind != effect::Kind::kInsert && !IsAbsent(collection, id_key),
-          .document = deletes ? std::nullopt : std::optional(write.document),
-          .old_fields = write.old_fields};
+          .document = DocumentOf(write),
+          .old_fields = write.keeps_keys ? std::nullopt : write.old_fields};
 }
 
 void NetChanges::Add(const effect::Writes& writes, store::Step& step) {
@@ -74,67 +60,109 @@ void NetChanges::Add(const effect::Writes& writes, store::Step& step) {
   step.AddTotals(writes.collection, change);
 }
 
-store::Totals NetChanges::AddWrite(const store::CollectionView& collection, effect::Write write) {
+store::Totals NetChanges::AddWrite(const store::CollectionView& collection,
+                                   const effect::Write& write) {
   std::string& id_key = id_keys_.emplace_back();
   bson::AppendKey(id_key, write.id());
   const auto [slot, fresh] = document_slots_.try_emplace({&collection, id_key}, documents_.size());
   if (fresh) documents_.push_back(ChangeOf(collection, id_key, write));
   store::DocumentChange& change = documents_[slot->second];
-  if (!fresh && change.document && change.patches.empty())
-    change.superseded.push_back(*change.document);
-  if (!change.patches.empty() && write.old_fields) change.superseded.push_back(*write.old_fields);
-  if (!write.patch.empty()) {
-    const bool deferred = collection.layout().Defers(id_key);
-    const bool absent = collection.layout().partial && (fresh ? !change.existed : !change.document);
-    if (absent) change.document.reset();
-    if (absent || (deferred && DeferPatch(change, fresh, write.patch))) {
-      return {0, static_cast<int64_t>(effect::PatchedSize(write.patch)) - write.old_bytes};
-    }
-    write.document = Patched(change, fresh && !deferred, write.patch);
+  if (!fresh) Supersede(change, write);
+  if (!write.is_relative()) {
+    change.patches.clear();
+    change.overlay = {};
+    change.document = DocumentOf(write);
+  } else if (collection.layout().partial && (fresh ? !change.existed : !change.document)) {
+    change.document.reset();
+  } else {
+    AddRelative(change, fresh, write);
   }
-  change.patches.clear();
-  change.document = ChangeOf(collection, id_key, write).document;
   return TotalsOf(write);
 }
 
-// Returns false if the patch applies to a deferred document, which is then in `change`.
-bool NetChanges::DeferPatch(store::DocumentChange& change, bool fresh, std::string_view patch) {
-  if (fresh) {
-    const store::CollectionView& collection = *change.collection;
-    store::Record& stored = unpatched_.emplace_back();
-    store::DeferredChange earlier;
-    if (collection.snapshot().Get(collection.layout().deferral->buffer, change.id_key, stored)) {
-      earlier = store::DeferredChange::Decode(stored.bytes());
+// Keeps what the indexes need of the version that `next` replaces.
+void NetChanges::Supersede(store::DocumentChange& change, const effect::Write& next) {
+  if (next.keeps_keys) return;
+  if (std::exchange(change.keeps_keys, false)) {
+    // The stored document has the same keys.
+    change.document = bson::View();
+    change.old_fields = next.old_fields;
+    return;
+  }
+  if (!change.document) return;
+  if (change.document->empty() && next.old_fields) change.document = next.old_fields;
+  if (change.document->empty() && !change.collection->layout().Defers(change.id_key)) Fold(change);
+  if (!change.document->empty()) change.superseded.push_back(*change.document);
+}
+
+// Unless it is `fresh`, the change holds what the run has made of the document so far.
+void NetChanges::AddRelative(store::DocumentChange& change, bool fresh,
+                             const effect::Write& write) {
+  const bool deferred = change.collection->layout().Defers(change.id_key);
+  bool whole = fresh ? deferred && ReadDeferred(change) : !change.is_relative();
+  if (!whole && !deferred && !write.patch.empty()) {
+    Fold(change);
+    whole = true;
+  }
+  if (whole) {
+    if (!change.document) bson::FailWithoutDocument();
+    effect::ApplyTo(*change.document, write, made_.emplace_back());
+    change.document = bson::View(made_.back());
+  } else if (write.patch.empty()) {
+    AddOverlay(change, fresh, write);
+  } else {
+    if (!change.overlay.empty()) {
+      Fail(Code::kDataCorruptionDetected, "the log has a patch after an overlay");
     }
-    if (earlier.kind == store::DeferredChange::kPut) {
-      change.document = bson::View(earlier.document);
-      return false;
-    }
-    change.earlier_patches = earlier.patches;
-  } else if (change.patches.empty()) {
+    change.patches.push_back(write.patch);
+    change.document = bson::View();
+  }
+}
+
+void NetChanges::AddOverlay(store::DocumentChange& change, bool fresh, const effect::Write& write) {
+  const bson::Overlay overlay(write.overlay);
+  change.overlay = change.overlay.empty()
+                       ? write.overlay
+                       : made_.emplace_back(Compose(bson::Overlay(change.overlay), overlay));
+  if (write.keeps_keys) {
+    if (!fresh) return;
+    change.keeps_keys = true;
+    change.old_fields = write.old_fields;
+    change.document = write.old_fields.value_or(write.document);
+    return;
+  }
+  const bson::View before = fresh || change.document->empty()
+                                ? write.old_fields.value_or(bson::View())
+                                : *change.document;
+  if (!before.empty()) overlay.ApplyToPart(before, made_.emplace_back());
+  change.document = before.empty() ? before : bson::View(made_.back());
+}
+
+// Begins a fresh change with what earlier runs deferred. Returns whether that is a whole document.
+bool NetChanges::ReadDeferred(store::DocumentChange& change) {
+  const store::CollectionView& collection = *change.collection;
+  store::Record& stored = read_.emplace_back();
+  if (!collection.snapshot().Get(collection.layout().deferral->buffer, change.id_key, stored)) {
     return false;
   }
-  change.patches.push_back(patch);
+  const auto earlier = store::DeferredChange::Decode(stored.bytes());
+  change.earlier_patches = earlier.patches;
+  change.overlay = earlier.overlay;
+  if (earlier.kind != store::DeferredChange::kPut) return false;
+  change.document = change.old_fields = bson::View(earlier.document);
   return true;
 }
 
-// `change` holds what the run has made of the document so far, unless it is `fresh`.
-bson::View NetChanges::Patched(store::DocumentChange& change, bool fresh, std::string_view patch) {
-  if (fresh) {
-    store::Record& stored = unpatched_.emplace_back();
-    const bool found = change.collection->FindById(change.id_key, stored);
-    change.document = change.old_fields = found ? std::optional(stored.document()) : std::nullopt;
-  }
-  const bson::View old = change.document.value_or(bson::View());
-  return bson::View(patched_.emplace_back(effect::ApplyPatch(old.bytes(), patch)));
+void NetChanges::Fold(store::DocumentChange& change) {
+  store::Batch::Fold(change, read_.emplace_back(), made_.emplace_back());
 }
 
 void NetChanges::Clear() {
   documents_.clear();
   document_slots_.clear();
   id_keys_.clear();
-  unpatched_.clear();
-  patched_.clear();
+  read_.clear();
+  made_.clear();
   sessions_.clear();
   session_slots_.clear();
 }
@@ -142,8 +170,7 @@ void NetChanges::Clear() {
 void NetChanges::Fill(store::Batch& batch, size_t first, size_t stride,
                       absl::FunctionRef<bool()> go_on) const {
   for (size_t i = first; i < documents_.size(); i += stride) {
-    const store::DocumentChange& change = documents_[i];
-    change.patches.empty() ? batch.Change(change) : DeferAsOnePatch(change, batch);
+    batch.Change(documents_[i]);
     if (!go_on()) return;
   }
   for (size_t i = first; i < sessions_.size(); i += stride) {

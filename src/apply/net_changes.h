@@ -37,14 +37,18 @@ class NetChanges {
             absl::FunctionRef<bool()> go_on) const;
 
  private:
-  store::Totals AddWrite(const store::CollectionView& collection, effect::Write write);
-  bool DeferPatch(store::DocumentChange& change, bool fresh, std::string_view patch);
-  bson::View Patched(store::DocumentChange& change, bool fresh, std::string_view patch);
+  store::Totals AddWrite(const store::CollectionView& collection, const effect::Write& write);
+  void Supersede(store::DocumentChange& change, const effect::Write& next);
+  void AddRelative(store::DocumentChange& change, bool fresh, const effect::Write& write);
+  void AddOverlay(store::DocumentChange& change, bool fresh, const effect::Write& write);
+  bool ReadDeferred(store::DocumentChange& change);
+  void Fold(store::DocumentChange& change);
 
   std::vector<store::DocumentChange> documents_;
   std::deque<std::string> id_keys_;
-  std::deque<store::Record> unpatched_;
-  std::deque<std::string> patched_;
+  // The changes borrow these.
+  std::deque<store::Record> read_;
+  std::deque<std::string> made_;
   absl::flat_hash_map<std::pair<const store::CollectionView*, std::string_view>, size_t>
       document_slots_;
   std::vector<effect::SessionRecord> sessions_;

@@ -130,7 +130,7 @@ class Pieces::Prepared {
       step.batch().SetSessionRecord(record.key, record.value);
     }
     for (const effect::Write& write : part.writes) {
-      RequireFit(write.patch.empty());
+      RequireFit(!write.is_relative());
       if (skipped_.contains(writes_.size())) {
         writes_.push_back({});
         continue;

@@ -144,19 +144,26 @@ void Overlay::ApplyToPart(View part, std::string& out) const {
   overlay::AppendEdited(part.AsDocument(), {overlay::Op::kFields, 1, fields_}, out);
 }
 
-bool Overlay::Touches(std::span<const std::string> path) const {
+void Overlay::ForEachReplaced(absl::FunctionRef<void(const Element&)> visit) const {
+  for (Reader in(fields_); !in.done();) {
+    const overlay::Field field = overlay::Field::Read(in);
+    if (field.step.sets()) visit({field.name, field.step.value()});
+    if (field.step.op == overlay::Op::kRemove) visit({field.name, {}});
+  }
+}
+
+std::optional<Value> Overlay::ChangeAt(std::span<const std::string> path) const {
   using overlay::Field;
   for (Reader in(fields_); !in.done();) {
     const Field field = Field::Read(in);
     if (!SameBytes(field.name, path.front())) continue;
     path = path.subspan(1);
-    if (path.empty() || field.step.op != overlay::Op::kFields ||
-        field.place != overlay::Place::kSame) {
-      return true;
-    }
+    if (field.place != overlay::Place::kSame) return Value();
+    if (path.empty()) return field.step.sets() ? field.step.value() : Value();
+    if (field.step.op != overlay::Op::kFields) return Value();
     in = Reader(field.step.body);
   }
-  return false;
+  return std::nullopt;
 }
 
 }  // namespace underway::bson

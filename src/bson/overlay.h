@@ -17,7 +17,10 @@
 // The stored form is in overlay_format.h.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -42,8 +45,12 @@ class Overlay {
   // elements of an array alike. The result has the new document's values there. Nothing is checked.
   void ApplyToPart(View part, std::string& out) const;
 
-  // False if the value at the path, and the way to it, are as they were.
-  bool Touches(std::span<const std::string> path) const;
+  // None if the value at the path, and the way to it, are as they were. Otherwise it is the new
+  // value if that simply takes the old one's place, and missing after any other change.
+  std::optional<Value> ChangeAt(std::span<const std::string> path) const;
+  bool Touches(std::span<const std::string> path) const { return ChangeAt(path).has_value(); }
+  // The top-level fields that it gives a new value, or removes. The value is then missing.
+  void ForEachReplaced(absl::FunctionRef<void(const Element&)> visit) const;
 
  private:
   friend std::string Compose(Overlay older, Overlay newer);

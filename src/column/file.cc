@@ -169,6 +169,7 @@ std::unique_ptr<const Group> File::Load(size_t group, const Paths& paths) const 
   Reader in(Read(directories_[group], directory));
   const Extent keys_extent = Extent::Take(in);
   const Entry root(in);
+  const Extent overlays = in.done() ? Extent() : Extent::Take(in);
 
   const std::array checksum{std::string(kChecksumName)};
   Wants wants;
@@ -187,6 +188,7 @@ std::unique_ptr<const Group> File::Load(size_t group, const Paths& paths) const 
   // A cold disk then has all of these in flight at once. The next group's directory comes with
   // the columns before it, which will lie about where they do here.
   extents.push_back(directories_[group]);
+  if (overlays.size != 0) extents.push_back(overlays);
   const std::vector<Extent> spans = Coalesce(std::move(extents));
   for (const Extent& span : spans) input_->Prefetch(span.offset, span.size);
   if (group + 1 < groups() && directories_[group + 1].size != 0) {
@@ -201,7 +203,8 @@ std::unique_ptr<const Group> File::Load(size_t group, const Paths& paths) const 
   };
   Keys keys(read(keys_extent));
   Group::Node tree = Decode(plan, keys.size(), read, &keys);
-  return std::make_unique<Group>(std::move(keys), std::move(tree), paths);
+  OverlayRows rows = overlays.size != 0 ? OverlayRows(read(overlays), keys.size()) : OverlayRows();
+  return std::make_unique<Group>(std::move(keys), std::move(tree), std::move(rows), paths);
 }
 
 }  // namespace underway::column

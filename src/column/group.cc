@@ -82,8 +82,8 @@ void Arrange(Node& node) {
 
 }  // namespace
 
-Group::Group(Keys keys, Node root, const Paths& paths)
-    : keys_(std::move(keys)), root_(std::move(root)) {
+Group::Group(Keys keys, Node root, OverlayRows overlays, const Paths& paths)
+    : keys_(std::move(keys)), overlays_(std::move(overlays)), root_(std::move(root)) {
   if (const auto found = std::ranges::find(root_.fields, kChecksumName, &Node::name);
       found != root_.fields.end()) {
     checksums_ = std::move(found->column);

@@ -15,6 +15,7 @@
 #include "base/short_bytes.h"
 #include "column/column.h"
 #include "column/keys.h"
+#include "column/overlay_rows.h"
 #include "column/paths.h"
 
 namespace underway::column {
@@ -68,9 +69,11 @@ class Group {
     Slot slot;
   };
 
-  Group(Keys keys, Node root, const Paths& paths);
+  Group(Keys keys, Node root, OverlayRows overlays, const Paths& paths);
 
   const Keys& keys() const { return keys_; }
+  const OverlayRows& overlays() const { return overlays_; }
+  // Not for a row that is an overlay.
   bool deleted(uint32_t row) const { return root_.column.slots[row].type == bson::Type::kMissing; }
 
   // The rest is for rows that are not deleted.
@@ -102,6 +105,7 @@ class Group {
   const Step* AddSteps(const Node* node, std::span<const std::string> rest, bool in_array);
 
   const Keys keys_;
+  const OverlayRows overlays_;
   Node root_;
   std::deque<Step> steps_;
   std::vector<const Step*> roots_;  // By path.

@@ -9,7 +9,11 @@
 namespace underway::column {
 namespace {
 
-constexpr uint64_t kMaxKeyBytes = 512 << 10;  // Of a group.
+constexpr uint64_t kMaxKeyBytes = 512 << 10;  // Of a group, with its overlays.
+constexpr size_t kMaxOverlayBytes = 1 << 10;  // A longer one is left to the table.
+// A group with more overlays than this has no columns: its table is about as quick to read, and
+// every compaction would write them twice.
+constexpr uint64_t kTableBytesPerOverlayByte = 3;
 // A tree's first group records every path, so it is short. The groups after it skip what did not
 // fit, which saves most of the work. Shapes drift, so a tree does not last.
 constexpr uint32_t kFirstGroupDivisor = 8;
@@ -111,18 +115,26 @@ Writer::Writer(std::function<void(std::string_view)> append, Limits limits)
 
 Writer::~Writer() = default;
 
-void Writer::Omit(std::string_view key, uint64_t table_bytes) {
-  if (std::exchange(rows_to_omit_, limits_.group_rows / kFirstGroupDivisor + 1) != 0) return;
-  if (rows_ != 0) EndGroup(table_bytes);
-  PutBytes(index_, key);
-  Extent{}.Put(index_);
+void Writer::Add(std::string_view key, std::optional<bson::View> document, uint64_t table_bytes) {
+  StartRow(key, table_bytes);
+  if (document) tree_->Add(rows_, key, *document);
+  last_is_overlay_ = false;
+  ++rows_;
 }
 
-void Writer::Add(std::string_view key, std::optional<bson::View> document, uint64_t table_bytes) {
-  if (rows_to_omit_ != 0) --rows_to_omit_;
-  if (rows_to_omit_ != 0) return;
-  if (rows_ != 0 &&
-      (new_collection_ || rows_ == most_rows_ || key_bytes_ > kMaxKeyBytes || tree_->full())) {
+void Writer::AddOverlay(std::string_view key, std::string_view overlay, uint64_t table_bytes) {
+  StartRow(key, table_bytes);
+  overlays_.Add(rows_++, overlay.size() <= kMaxOverlayBytes ? overlay : "");
+  last_is_overlay_ = true;
+}
+
+void Writer::AddOlderVersion() {
+  if (last_is_overlay_) overlays_.LeaveLastToTable();
+}
+
+void Writer::StartRow(std::string_view key, uint64_t table_bytes) {
+  if (rows_ != 0 && (new_collection_ || rows_ == most_rows_ ||
+                     key_bytes_ + overlays_.bytes() > kMaxKeyBytes || tree_->full())) {
     EndGroup(table_bytes);
   }
   if (rows_ == 0) {
@@ -131,8 +143,6 @@ void Writer::Add(std::string_view key, std::optional<bson::View> document, uint6
   }
   keys_.Add(key);
   key_bytes_ += key.size();
-  if (document) tree_->Add(rows_, key, *document);
-  ++rows_;
 }
 
 void Writer::StartGroup(std::string_view key) {
@@ -149,11 +159,13 @@ void Writer::EndGroup(uint64_t table_bytes) {
   WriteGroup(std::max(table_bytes, table_start_) - table_start_).Put(index_);
   tree_->NextGroup(rows_);
   keys_ = {};
+  overlays_ = {};
   key_bytes_ = rows_ = 0;
 }
 
 // Returns where its directory is.
 Extent Writer::WriteGroup(uint64_t table_bytes) {
+  if (overlays_.bytes() * kTableBytesPerOverlayByte > table_bytes + kUsualErrorBytes) return {};
   const std::string keys = keys_.Encode();
   std::vector<Candidate> all;
   List(tree_->root(), 0, rows_, all);
@@ -189,6 +201,7 @@ Extent Writer::WriteGroup(uint64_t table_bytes) {
     column.extent.Put(directory);
     PutVarint(directory, column.children);
   }
+  if (!overlays_.empty()) place(overlays_.Encode()).Put(directory);
   const Extent extent = place(directory);
   append_(bytes);
   file_bytes_ += bytes.size();

@@ -16,6 +16,7 @@
 #include "bson/value.h"
 #include "column/keys.h"
 #include "column/limits.h"
+#include "column/overlay_rows.h"
 
 namespace underway::column {
 
@@ -31,14 +32,17 @@ class Writer {
   // Keys strictly ascend. A row without a document is a tombstone. `table_bytes` is about where
   // the row lies in the table.
   void Add(std::string_view key, std::optional<bson::View> document, uint64_t table_bytes);
-  // In place of Add. This row, and those that follow it closely, get no columns.
-  void Omit(std::string_view key, uint64_t table_bytes);
+  // The same for a row that is an overlay.
+  void AddOverlay(std::string_view key, std::string_view overlay, uint64_t table_bytes);
+  // The table has older versions of the last row. A scan needs those if it is an overlay.
+  void AddOlderVersion();
   // The rows that follow have other shapes.
   void StartCollection() { new_collection_ = true; }
   // A reader must present the same `identity`.
   void Finish(uint64_t identity, uint64_t table_bytes);
 
  private:
+  void StartRow(std::string_view key, uint64_t table_bytes);
   void StartGroup(std::string_view key);
   void EndGroup(uint64_t table_bytes);
   Extent WriteGroup(uint64_t table_bytes);
@@ -52,7 +56,8 @@ class Writer {
   bool new_collection_ = true;
   uint32_t groups_of_tree_ = 0;
 
-  uint32_t rows_to_omit_ = 0;
+  OverlayRowsWriter overlays_;
+  bool last_is_overlay_ = false;
   KeysWriter keys_;
   uint32_t rows_ = 0;
   uint32_t most_rows_ = 0;

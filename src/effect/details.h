@@ -19,6 +19,7 @@ struct Details {
   Verb verb = Verb::kInsert;
   std::optional<bson::View> old_document;  // Where the collection keeps images.
   std::string_view description;            // Of an update. See update/description.h.
+  bool described_by_overlay = false;       // The write's overlay gives the description instead.
 };
 
 }  // namespace underway::effect

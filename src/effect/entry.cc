@@ -1,7 +1,11 @@
 #include "effect/entry.h"
 
+#include <algorithm>
+
 #include "base/coding.h"
 #include "bson/builder.h"
+#include "bson/overlay.h"
+#include "effect/patch.h"
 
 namespace underway::effect {
 namespace {
@@ -22,17 +26,38 @@ constexpr uint8_t kLateStamp = 0x40;     // Also in the version.
 constexpr uint8_t kHasOldFields = 0x80;  // In a write's kind.
 constexpr uint8_t kHasPatch = 0x40;      // Likewise.
 constexpr uint8_t kHasDetails = 0x20;    // Likewise.
+constexpr uint8_t kHasOverlay = 0x10;    // Likewise.
+constexpr uint8_t kKeepsKeys = 0x08;     // Likewise.
+constexpr uint8_t kKindBits = 0x07;
 constexpr uint64_t kMaxPartBytes = 256 << 20;
 
 [[noreturn]] void Damaged() { Fail(Code::kDataCorruptionDetected, "a log entry is malformed"); }
 
 bool RefersToPieces(const Writes& body) { return body.pieces != 0 || !body.withdrawn.empty(); }
 
+// An overlay's old fields begin with its _id, so it needs no document.
+void PutWrite(std::string& out, const Write& write) {
+  PutFixed<uint8_t>(
+      out, static_cast<uint8_t>(write.kind) | (write.old_fields ? kHasOldFields : 0) |
+               (write.patch.empty() ? 0 : kHasPatch) | (write.details.empty() ? 0 : kHasDetails) |
+               (write.overlay.empty() ? 0 : kHasOverlay) | (write.keeps_keys ? kKeepsKeys : 0));
+  PutVarint(out, write.old_bytes);
+  if (!write.is_relative()) {
+    PutBytes(out, write.document.bytes());
+  } else if (write.overlay.empty() || !write.old_fields) {
+    PutBytes(out, bson::Builder().Add(write.document.front()).Finish().bytes());
+  }
+  if (write.is_relative()) PutBytes(out, write.overlay.empty() ? write.patch : write.overlay);
+  if (write.old_fields) PutBytes(out, write.old_fields->bytes());
+  if (!write.details.empty()) PutBytes(out, write.details);
+}
+
 void PutWrites(std::string& out, const Writes& body) {
   constexpr size_t kOverhead = 16;  // Ample for the numbers beside each item.
   size_t size = 4 * kOverhead + body.ns.size() + sizeof(Stamp);
   for (const Write& write : body.writes) {
-    size += (write.patch.empty() ? write.document.bytes() : write.patch).size() +
+    size += (write.is_relative() ? write.id().bytes() : write.document.bytes()).size() +
+            write.patch.size() + write.overlay.size() +
             write.old_fields.value_or(bson::View()).bytes().size() + write.details.size() +
             kOverhead;
   }
@@ -42,20 +67,7 @@ void PutWrites(std::string& out, const Writes& body) {
   PutVarint(out, body.collection);
   PutBytes(out, body.ns);
   PutVarint(out, body.writes.size());
-  for (const Write& write : body.writes) {
-    PutFixed<uint8_t>(
-        out, static_cast<uint8_t>(write.kind) | (write.old_fields ? kHasOldFields : 0) |
-                 (write.patch.empty() ? 0 : kHasPatch) | (write.details.empty() ? 0 : kHasDetails));
-    PutVarint(out, write.old_bytes);
-    if (write.patch.empty()) {
-      PutBytes(out, write.document.bytes());
-    } else {
-      PutBytes(out, bson::Builder().Add(write.document.front()).Finish().bytes());
-      PutBytes(out, write.patch);
-    }
-    if (write.old_fields) PutBytes(out, write.old_fields->bytes());
-    if (!write.details.empty()) PutBytes(out, write.details);
-  }
+  for (const Write& write : body.writes) PutWrite(out, write);
   PutVarint(out, body.sessions.size());
   for (const SessionRecord& record : body.sessions) {
     PutBytes(out, record.key);
@@ -158,19 +170,30 @@ bson::View GetDocument(Reader& in) {
   return bson::View(bytes);
 }
 
+Write GetWrite(Reader& in) {
+  const auto flags = in.Fixed<uint8_t>();
+  const auto has = [flags](uint8_t all) { return (flags & all) == all; };
+  Write write{.kind = static_cast<Kind>(flags & kKindBits),
+              .old_bytes = static_cast<uint32_t>(in.Varint()),
+              .keeps_keys = has(kKeepsKeys)};
+  if (!has(kHasOverlay | kHasOldFields)) write.document = GetDocument(in);
+  if (has(kHasPatch)) write.patch = in.Bytes();
+  if (has(kHasOverlay)) write.overlay = in.Bytes();
+  if (has(kHasOldFields)) write.old_fields = GetDocument(in);
+  if (has(kHasOverlay | kHasOldFields)) write.document = *write.old_fields;
+  if (has(kHasDetails)) write.details = in.Bytes();
+  const bool is_overlay = write.kind == Kind::kUpdate && !write.overlay.empty() && !has(kHasPatch);
+  if (write.kind > Kind::kDelete || ((has(kHasOverlay) || has(kKeepsKeys)) && !is_overlay)) {
+    Damaged();
+  }
+  return write;
+}
+
 Writes GetWrites(Reader& in, uint8_t version, Superseded superseded) {
   Writes body{.collection = in.Varint()};
   if (version >= kSetVersion7) body.ns = in.Bytes();
   for (uint64_t left = in.Varint(); left > 0; --left) {
-    const auto flags = in.Fixed<uint8_t>();
-    Write& write = body.writes.emplace_back();
-    write.kind = static_cast<Kind>(flags & ~(kHasOldFields | kHasPatch | kHasDetails));
-    if (write.kind > Kind::kDelete) Damaged();
-    write.old_bytes = static_cast<uint32_t>(in.Varint());
-    write.document = GetDocument(in);
-    if ((flags & kHasPatch) != 0) write.patch = in.Bytes();
-    if ((flags & kHasOldFields) != 0) write.old_fields = GetDocument(in);
-    if ((flags & kHasDetails) != 0) write.details = in.Bytes();
+    const Write& write = body.writes.emplace_back(GetWrite(in));
     if (write.kind != Kind::kSuperseded) continue;
     if (write.details.empty()) Damaged();
     if (superseded == Superseded::kSkipped) body.writes.pop_back();
@@ -207,6 +230,18 @@ Tick GetTick(Reader& in, uint8_t version, Superseded superseded) {
   return tick;
 }
 
+uint8_t VersionOf(const Entry& entry) {
+  const auto has_overlay = [](const Writes& body) {
+    return !std::ranges::all_of(body.writes, &std::string_view::empty, &Write::overlay);
+  };
+  const auto* writes = std::get_if<Writes>(&entry.body);
+  const auto* transaction = std::get_if<Transaction>(&entry.body);
+  const bool needs_9 =
+      (writes != nullptr && has_overlay(*writes)) ||
+      (transaction != nullptr && std::ranges::any_of(transaction->parts, has_overlay));
+  return needs_9 ? kSetVersion9 : kSetVersion8;
+}
+
 constexpr size_t kWallOffset = 1;
 
 bool IsChange(std::string_view payload) {
@@ -215,9 +250,19 @@ bool IsChange(std::string_view payload) {
 
 }  // namespace
 
+size_t Write::new_bytes() const {
+  if (!overlay.empty()) return bson::Overlay(overlay).result_bytes();
+  return patch.empty() ? document.bytes().size() : PatchedSize(patch);
+}
+
+void ApplyTo(bson::View old, const Write& write, std::string& out) {
+  if (write.patch.empty()) return bson::Overlay(write.overlay).Apply(old, out);
+  out = ApplyPatch(old.bytes(), write.patch);
+}
+
 std::string Encode(const Entry& entry) {
   std::string out;
-  PutFixed(out, kVersion);
+  PutFixed(out, VersionOf(entry));
   PutFixed(out, entry.wall_ms);
   std::visit(Overloaded{[&](const Writes& writes) {
                           PutFixed(out, Body::kWrites);

@@ -18,8 +18,8 @@
 
 namespace underway::effect {
 
-// The version that this binary writes. It reads all earlier ones too.
-inline constexpr uint8_t kVersion = kSetVersion8;
+// The newest version that this binary reads. It writes 8, unless an entry needs more.
+inline constexpr uint8_t kVersion = kSetVersion9;
 
 // A superseded write has no effect, since a later one of its entry has the effect of both. It is
 // logged for its details.
@@ -33,13 +33,23 @@ struct Write {
   // Optional: that document's _id, and every top-level field that an index or the desired format
   // names at this position. They give its keys, so that applying the entry need not read it.
   std::optional<bson::View> old_fields;
-  // If not empty, this gives the new document of an update (patch.h), and the log holds only the
-  // {_id} of `document`. Never in a piece.
-  std::string_view patch;
+  std::string_view patch;    // As `overlay`, but from a release up to 0.6.1. See patch.h.
   std::string_view details;  // Encoded Details, from set version 7 on.
+  // From set version 9 on. If not empty, this gives the new document of an update from the old one
+  // (bson/overlay.h), and the log holds only the _id of `document`. Never in a piece.
+  std::string_view overlay;
+  // The overlay changes none of the fields that `old_fields` would have. Those then have only _id
+  // and the cluster field.
+  bool keeps_keys = false;
 
   bson::Value id() const { return document.front().value; }
+  bool is_relative() const { return !patch.empty() || !overlay.empty(); }
+  size_t new_bytes() const;  // Of the new document.
 };
+
+// Replaces `out` with the new document of a relative write. Throws kDataCorruptionDetected unless
+// `old` is the document that the leader had.
+void ApplyTo(bson::View old, const Write& write, std::string& out);
 
 // Opaque to the store: the results that make a retried write run once. An empty value deletes.
 struct SessionRecord {

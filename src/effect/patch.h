@@ -1,5 +1,6 @@
-// The difference between two versions of a large document, so that the log need not carry all of
-// it: the new size and checksum, then new bytes in turn with ranges of the old version.
+// Releases up to 0.6.1 logged a small change of a large document as a patch: the new size and
+// checksum, then new bytes in turn with ranges of the old version. Logs, archives and the buffers
+// of migrations still hold those. Overlays (bson/overlay.h) have replaced them.
 #pragma once
 
 #include <string>
@@ -7,19 +8,10 @@
 
 namespace underway::effect {
 
-// Empty unless the document is large and little of it has changed.
-std::string MakePatch(std::string_view old, std::string_view now);
-
 // Of the document that the patch gives.
 size_t PatchedSize(std::string_view patch);
 
-// Throws kDataCorruptionDetected unless it gives what MakePatch was given.
+// Throws kDataCorruptionDetected unless the result has the patch's checksum.
 std::string ApplyPatch(std::string_view old, std::string_view patch);
-
-// One patch that does what these do in turn. Its size is bounded by the document's, however many
-// patches it stands for. Throws as ApplyPatch does.
-std::string ComposePatches(std::string_view first, std::string_view second);
-// Unlike a patch in the log, a composed one may more than double its document.
-std::string ApplyComposedPatch(std::string_view old, std::string_view patch);
 
 }  // namespace underway::effect

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <span>
 #include <string_view>
 
@@ -17,6 +18,10 @@ constexpr uint64_t kRanges = 256;
 constexpr double kLeastWaitingShare = 0.1;
 constexpr double kMostWaitingShare = 0.25;
 constexpr double kMostHeldShare = 1;
+// Of a document, what an overlay weighs. The first writes least. With the second, no more documents
+// have an overlay than would have a newer version, so folds cost no more than those would.
+constexpr double kLeastOverlayShare = 0.5;
+constexpr double kMostOverlayShare = 1;
 constexpr double kPeakOverMean = 2;  // Of what waits above one range.
 constexpr double kShareOfFreeDisk = 0.25;
 // Up to this many times its own size, level 0 is merged with all that lies beneath.
@@ -50,6 +55,7 @@ struct Merge {
       last = std::max<std::string_view>(last, table.last_key);
       bytes += table.bytes;
       tombstones += table.tombstones;
+      overlays += table.overlays;
       busy |= table.busy;
     }
   }
@@ -63,6 +69,7 @@ struct Merge {
   std::vector<Tables> parts;
   uint64_t bytes = 0;
   uint64_t tombstones = 0;
+  uint64_t overlays = 0;
   bool busy = false;
   int output = 0;
 };
@@ -77,6 +84,7 @@ class Picker {
       counted_bytes += table.entries != 0 ? table.bytes : 0;
     }
     entry_bytes_ = counted_bytes / std::max<uint64_t>(entries, 1);
+    overlay_weight_ = OverlayWeight();
     for (int level = 1; level < last_; ++level) {
       if (!levels[level].empty()) waiting_ += Weight(Merge(levels[level]));
     }
@@ -98,11 +106,33 @@ class Picker {
   }
 
  private:
-  bool Level0IsDue() const { return levels_[0].size() >= limits_.level0_tables(); }
+  // A flush holds ten times as many overlays as documents, so in a small family a few are enough to
+  // give most documents one.
+  bool Level0IsDue() const {
+    if (levels_[0].size() >= limits_.level0_tables()) return true;
+    return levels_[0].size() >= CompactionLimits::kLeastLevel0Tables &&
+           static_cast<double>(Merge(levels_[0]).overlays) * overlay_weight_ > allowed_;
+  }
+
+  // Overlays take little disk, but lookups and scans must pass them. They weigh more if the blocks
+  // of as many as may wait would not fit in memory.
+  double OverlayWeight() const {
+    double overlays = 0, block_bytes = 0;
+    for (const ListedTable& table : std::views::join(levels_)) {
+      overlays += static_cast<double>(table.overlays);
+      block_bytes += static_cast<double>(table.overlay_block_bytes);
+    }
+    const double fitting =
+        static_cast<double>(limits_.overlay_bytes) * overlays / std::max(block_bytes, 1.0);
+    const auto document = static_cast<double>(entry_bytes_);
+    return std::clamp(kMostWaitingShare * stored_ / std::max(fitting, 1.0),
+                      kLeastOverlayShare * document, kMostOverlayShare * document);
+  }
 
   // A tombstone counts as the document that it frees.
   double Weight(const Merge& merge) const {
-    return static_cast<double>(merge.bytes + merge.tombstones * entry_bytes_);
+    return static_cast<double>(merge.bytes + merge.tombstones * entry_bytes_) +
+           static_cast<double>(merge.overlays) * overlay_weight_;
   }
 
   bool Fits(uint64_t bytes) const { return static_cast<double>(bytes) <= spare_; }
@@ -266,6 +296,7 @@ class Picker {
       std::max(limits_.least_table_bytes, static_cast<uint64_t>(stored_) / kRanges);
   const uint64_t batch_bytes_ = 8 * limits_.least_table_bytes;
   uint64_t entry_bytes_ = 0;
+  double overlay_weight_ = 0;
   double waiting_ = 0;  // Between level 0 and the last.
 };
 

@@ -28,6 +28,8 @@ struct ListedTable {
   uint64_t tombstones = 0;  // Of those.
   bool busy = false;        // Another compaction has it.
   bool may_be_ingested = false;
+  uint64_t overlays = 0;  // Of the entries.
+  uint64_t overlay_block_bytes = 0;
 };
 
 // Level 0 is listed newest first, and the others by key.
@@ -48,6 +50,7 @@ struct CompactionPlan {
 
 struct CompactionLimits {
   static constexpr size_t kLevel0Tables = 12;
+  static constexpr size_t kLeastLevel0Tables = 4;  // If they hold many overlays.
   static constexpr size_t kHeldLevel0Tables = 20;
 
   size_t level0_tables() const { return held ? held_level0_tables : kLevel0Tables; }
@@ -56,6 +59,8 @@ struct CompactionLimits {
   uint64_t free_bytes = UINT64_MAX;  // Of the disk.
   bool held = false;
   size_t held_level0_tables = kHeldLevel0Tables;
+  // The memory for the blocks that hold overlays. Past it, lookups read the disk twice.
+  uint64_t overlay_bytes = UINT64_MAX;
 };
 
 std::optional<CompactionPlan> PickCompaction(const Levels& levels, const CompactionLimits& limits);

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "engine/overlay_sizes.h"
 #include "engine/partitioner.h"
 #include "engine/properties.h"
 #include "runtime/task.h"
@@ -36,6 +37,10 @@ bool Compactor::CompactOnce() {
   const bool due =
       std::cmp_greater_equal(CountTables(db_, family_, 0), CompactionLimits::kLevel0Tables);
   if (!due) awaits_level0_ = false;
+  if (new_overlays_.exchange(false) &&
+      std::cmp_greater_equal(CountTables(db_, family_, 0), CompactionLimits::kLeastLevel0Tables)) {
+    settled_at_.reset();
+  }
   if (!due && settled_at_ == older) return false;
   const Levels levels = List();
   const CompactionLimits limits = hooks_.limits();
@@ -64,6 +69,8 @@ bool Compactor::CompactOnce() {
 Levels Compactor::List() const {
   rocksdb::ColumnFamilyMetaData family;
   db_.GetColumnFamilyMetaData(family_, &family);
+  rocksdb::TablePropertiesCollection properties;
+  if (!db_.GetPropertiesOfAllTables(family_, &properties).ok()) properties.clear();
   Levels levels(family.levels.size());
   for (const rocksdb::LevelMetaData& level : family.levels) {
     for (const rocksdb::SstFileMetaData& table : level.files) {
@@ -71,6 +78,13 @@ Levels Compactor::List() const {
                                      table.num_entries, table.num_deletions,
                                      table.being_compacted || claimed_.contains(table.name),
                                      table.smallest_seqno == table.largest_seqno});
+      const auto found = properties.find(table.db_path + table.name);
+      if (found == properties.end()) continue;  // It has just been replaced.
+      ListedTable& listed = levels[level.level].back();
+      const OverlaySizes overlays = OverlaySizes::Of(*found->second);
+      listed.entries = found->second->num_entries;  // The list has counts only for a sample.
+      listed.overlays = overlays.count;
+      listed.overlay_block_bytes = overlays.block_bytes;
     }
   }
   return levels;

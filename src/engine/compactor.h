@@ -31,6 +31,8 @@ class Compactor {
 
   // When the family's tables have changed, and now and then to try again what has failed.
   void Wake();
+  // Before that, if a flush has brought overlays. They can make a short level 0 due.
+  void NoteOverlays() { new_overlays_ = true; }
   // Once RocksDB's background work has been cancelled.
   void Stop() { threads_.Stop(); }
 
@@ -49,6 +51,7 @@ class Compactor {
   rocksdb::ColumnFamilyHandle* const family_;
   const Hooks hooks_;
   std::atomic<bool> woken_ = false;
+  std::atomic<bool> new_overlays_ = false;
   std::atomic<int> awake_ = 0;
   std::atomic<uint64_t> debt_bytes_ = 0;
   std::atomic<bool> awaits_level0_ = false;

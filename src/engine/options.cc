@@ -15,6 +15,7 @@
 #include "engine/filter_choice.h"
 #include "engine/memtable.h"
 #include "engine/overlay_operator.h"
+#include "engine/overlay_sizes.h"
 #include "engine/pin_choice.h"
 #include "engine/stalls.h"
 #include "engine/upkeep_collector.h"
@@ -160,6 +161,7 @@ rocksdb::ColumnFamilyOptions FamilyOptions(const FamilyTraits& traits,
   options.level0_file_num_compaction_trigger = 6;  // Room for SmallTables to work.
   if (traits.own_compactions) {
     options.merge_operator = std::make_shared<OverlayOperator>();
+    options.table_properties_collector_factories.push_back(NewOverlaySizeCollectors());
     // A Compactor goes first. RocksDB finds no level too large, and level 0 only near a stall.
     options.level0_file_num_compaction_trigger = kSlowedAtTables - 4;
     options.max_bytes_for_level_base = uint64_t{1} << 50;

@@ -5,6 +5,7 @@
 
 #include "engine/compaction_picker.h"
 #include "engine/compaction_room.h"
+#include "engine/overlay_sizes.h"
 #include "engine/partitioner.h"
 
 namespace underway::engine {
@@ -75,7 +76,7 @@ class Survey {
     db.GetColumnFamilyMetaData(family.handle, &tables_);
     // The list has counts only for the few tables that RocksDB has sampled.
     if (!db.GetPropertiesOfAllTables(family.handle, &properties_).ok()) properties_.clear();
-    double values = 0, entries = 0, tombstones = 0, young_bytes = 0;
+    double values = 0, overlays = 0, entries = 0, tombstones = 0, young_bytes = 0;
     for (const rocksdb::LevelMetaData& level : tables_.levels) {
       for (const rocksdb::SstFileMetaData& table : level.files) {
         const rocksdb::TableProperties* counts = CountsOf(table);
@@ -83,13 +84,16 @@ class Survey {
         bytes_ += static_cast<double>(table.size);
         if (!IsSettled(level.level, table)) young_bytes += static_cast<double>(table.size);
         values += static_cast<double>(counts->raw_value_size);
+        overlays += static_cast<double>(OverlaySizes::Of(*counts).value_bytes);
         entries += static_cast<double>(counts->num_entries);
         tombstones += static_cast<double>(counts->num_deletions);
       }
     }
     if (family.live_value_bytes) {
-      dead_ = bytes_ * (1 - static_cast<double>(*family.live_value_bytes) / std::max(values, 1.0)) -
-              static_cast<double>(family.dropped_bytes);
+      // Folding an overlay rewrites its document to free almost nothing, so it counts as live.
+      const double live = static_cast<double>(*family.live_value_bytes) + overlays;
+      dead_ =
+          bytes_ * (1 - live / std::max(values, 1.0)) - static_cast<double>(family.dropped_bytes);
     } else {
       // A small table of tombstones can hide large values in settled ones.
       dead_ = std::max(family.overwrites ? young_bytes : 0,
@@ -121,12 +125,13 @@ class Survey {
 
   bool IsWorthSnapshots() const { return dead_ > (is_upper_bound_ ? 64 : 2) * kMiB; }
 
-  // The share of the entries in its compaction that this table may make dead.
+  // The share of the entries in its compaction that this table may make dead. Overlays do not
+  // count.
   double Rank(int level, const rocksdb::SstFileMetaData& table, const Plan& plan,
               bool puts_hide) const {
     const auto entries = [this](const rocksdb::SstFileMetaData& each) {
       const rocksdb::TableProperties* counts = CountsOf(each);
-      return counts != nullptr ? counts->num_entries : 0;
+      return counts != nullptr ? counts->num_entries - counts->num_merge_operands : 0;
     };
     uint64_t own = entries(table), others = 0;
     for (const rocksdb::SstFileMetaData& below : plan.overlap) others += entries(below);

@@ -166,6 +166,8 @@ Summary::Summary(const Input& input) {
       index_tag_bytes = value.Varint() != 0 ? 0 : kTagBytes;
     } else if (each.key() == kDeltaIndexProperty) {
       deltas = value.Varint() != 0;
+    } else if (each.key() == kOverlayCountProperty) {
+      has_overlays = value.Varint() != 0;
     } else if (each.key() == kIndexTypeProperty) {
       const auto type = value.Fixed<uint32_t>();
       RequireKnown(type == kOneLevelIndex || type == kTwoLevelIndex, "kind of index");

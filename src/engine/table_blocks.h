@@ -143,6 +143,7 @@ struct Summary {
   size_t index_tag_bytes = 0;  // Also in the list of a filter's partitions.
   std::optional<Handle> filter;
   bool partitioned_filter = false;
+  bool has_overlays = false;
 };
 
 }  // namespace underway::engine::sst

@@ -42,6 +42,7 @@ inline constexpr std::string_view kPartitionedFilterBlock =
 inline constexpr std::string_view kIndexTypeProperty = "rocksdb.block.based.table.index.type";
 inline constexpr std::string_view kUntaggedIndexProperty = "rocksdb.index.key.is.user.key";
 inline constexpr std::string_view kDeltaIndexProperty = "rocksdb.index.value.is.delta.encoded";
+inline constexpr std::string_view kOverlayCountProperty = "rocksdb.merge.operands";
 inline constexpr uint32_t kOneLevelIndex = 0;
 inline constexpr uint32_t kTwoLevelIndex = 2;
 // Ours, for DuplicateScan: a merged table's first index key, if none of its index keys repeats. As

@@ -20,6 +20,16 @@ constexpr size_t kStackBytes = 16 << 10;  // For a block as it is read.
 
 bool Less(std::string_view a, std::string_view b) { return IsBefore(a, b, SharedPrefix(a, b)); }
 
+// About what the overlays of a data block take in it.
+size_t OverlayBytes(std::string_view block) {
+  size_t bytes = 0;
+  for (Block data(block); !data.done();) {
+    const size_t size = data.NextValue().size();
+    if (*data.key(sst::kTagBytes).end() == sst::kOverlay) bytes += size + 2 * sst::kTagBytes;
+  }
+  return bytes;
+}
+
 // The blocks of an index or a filter. The last also stands for all greater keys.
 class Partitions {
  public:
@@ -153,13 +163,24 @@ class TableLookup::Opened {
     return contents;
   }
 
+  // A block of overlays spares dozens of documents a second read, so it is kept as an index's is.
+  // What does not fit here stays in the kernel's cache.
+  void Keep(TableMemory::Key key, HeldBlock& block, bool fills_cache) const {
+    const size_t bytes = block.view().size();
+    if (has_overlays_ && bytes <= kStackBytes && OverlayBytes(block.view()) > bytes / 2) {
+      table_.memory_.Add(key, block);
+    } else if (fills_cache) {
+      table_.memory_.AddData(key, block);
+    }
+  }
+
   Outcome FindInBlock(Handle handle, Sought& sought, rocksdb::PinnableSlice& value) const {
     const TableMemory::Key key{table_.id_, handle.offset};
     HeldBlock held = table_.memory_.Find(key);
     if (!held) {
-      held = Read(handle, /*worth_caching=*/false);
+      held = Read(handle, /*worth_caching=*/has_overlays_);
       if (!held) return Outcome::kRefused;
-      if (sought.fills_cache) table_.memory_.AddData(key, held);
+      Keep(key, held, sought.fills_cache);
     }
     Block data(held.view());
     data.SkipToward(sought.key, Block::Kind::kData, sst::kTagBytes);
@@ -186,6 +207,8 @@ class TableLookup::Opened {
   const sst::Summary summary_;
   Partitions index_;
   std::optional<Partitions> filter_;
+  // The oldest tables have only the few that snapshots kept apart from their documents.
+  const bool has_overlays_ = summary_.has_overlays && table_.age_ == TableMemory::Age::kYoung;
   bool stays_ = false;
   std::atomic<int64_t> reserved_bytes_ = 0;
 };

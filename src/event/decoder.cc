@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "effect/patch.h"
+#include "update/description.h"
 
 namespace underway::event {
 namespace {
@@ -89,7 +89,7 @@ void Decoder::TakeBack() {
 }
 
 size_t Decoder::bytes() const {
-  size_t bytes = patched_.size() + ShareOf(entry_->memory.bytes(), entry_);
+  size_t bytes = made_.size() + ShareOf(entry_->memory.bytes(), entry_);
   if (tick_) bytes += ShareOf(tick_->memory.bytes(), tick_);
   if (part_) bytes += ShareOf(part_->memory.bytes(), part_);
   for (const auto& [piece, owner] : pieces_) bytes += ShareOf(piece.size(), owner);
@@ -127,12 +127,14 @@ void Decoder::Describe(const effect::Write& write) {
   event_.id = write.id();
   event_.details = DetailsOf(write);
   const std::optional<bson::View>& old = event_.details.old_document;
-  const bool only_id = !write.patch.empty() || (write.kind == effect::Kind::kSuperseded &&
-                                                event_.details.verb == Verb::kUpdate && !old);
+  const bool only_id = write.is_relative() || (write.kind == effect::Kind::kSuperseded &&
+                                               event_.details.verb == Verb::kUpdate && !old);
   event_.document.reset();
-  if (!write.patch.empty() && old) {
-    patched_ = effect::ApplyPatch(old->bytes(), write.patch);
-    event_.document.emplace(patched_);
+  if (event_.details.described_by_overlay) {
+    event_.details.description = made_ = update::WithValues(bson::Overlay(write.overlay));
+  } else if (write.is_relative() && old) {
+    effect::ApplyTo(*old, write, made_);
+    event_.document.emplace(made_);
   } else if (!only_id && event_.details.verb != Verb::kDelete) {
     event_.document = write.document;
   }

@@ -32,7 +32,7 @@ class Decoder {
   // Next gives the last event again.
   void TakeBack();
   // Frees what only the last event needed.
-  void ReleaseEvent() { std::string().swap(patched_); }
+  void ReleaseEvent() { std::string().swap(made_); }
 
   // Once Next has given null: the earlier entry that it needs, or 0 at the end.
   Position wanted() const;
@@ -61,7 +61,7 @@ class Decoder {
   std::span<const effect::Write> writes_;
   size_t next_write_ = 0;
   Event event_;
-  std::string patched_;
+  std::string made_;  // The last event's document or description, if the entry does not hold it.
 
   Position wanted_ = 0;
   uint64_t pieces_left_ = 0;

@@ -24,19 +24,28 @@ class EntryTally;
 class Layer;
 
 struct DocumentChange {
+  // Whether it is told as a change of the stored document.
+  bool is_relative() const { return !overlay.empty() || !patches.empty(); }
+
   const CollectionView* collection = nullptr;  // In the snapshot before the step.
   std::string_view id_key;
   bool existed = false;                // In that snapshot.
   std::optional<bson::View> document;  // None if it is deleted.
   // If known: the fields of that snapshot's document that the collection's definition names.
   std::optional<bson::View> old_fields;
-  // Only if the change is deferred: patches of the stored document, which follow those that were
-  // deferred earlier. If there are any, `document` means nothing.
+  // Only if the change is deferred: patches (effect/patch.h) of the stored document, which follow
+  // those that were deferred earlier. If there are any, `document` is empty.
   std::vector<std::string_view> patches;
   uint64_t earlier_patches = 0;
   // The versions before `document` that the same step replaces, oldest first. They still mark the
   // indexes, since marks decide a query's order and members divide the log into different steps.
   std::vector<bson::View> superseded;
+  // If not empty, this gives the new document from the stored one, after any patches. `document`
+  // then has at least the fields that the definition names, or is empty if those are not known.
+  std::string_view overlay;
+  // The overlay changes none of those fields. `document` then has only _id, and the cluster field
+  // if `old_fields` are given, which are the same.
+  bool keeps_keys = false;
 };
 
 class Batch {
@@ -51,6 +60,9 @@ class Batch {
   bool TryChange(const DocumentChange& change);
   // Like Change, but it is never deferred, and speaks of the document as the copies hold it.
   void ChangeStored(const DocumentChange& change);
+  // Reads the document that the change finds, and makes the change one from that to a whole
+  // document. The change then borrows the other two. It must not be deferred.
+  static void Fold(DocumentChange& change, Record& stored, std::string& whole);
   // An empty value deletes.
   void SetSessionRecord(std::string_view key, std::string_view value);
   // A piece of an entry that is not whole yet. No value deletes.
@@ -86,7 +98,11 @@ class Batch {
 
   static const Schema& SchemaOf(const Snapshot& snapshot) { return *snapshot.schema_; }
 
+  static bool DefinitionNamesAllKeys(const CollectionView& collection);
   bool Defer(const DocumentChange& change);
+  // If so, it leaves the document's key in `new_`.
+  bool MayStoreOverlay(const DocumentChange& change);
+  void ChangeByOverlay(const DocumentChange& change);
   void DiffAll(const DocumentChange& change, bool may_leave_over);
   void ReadOld(const DocumentChange& change);
   bool Diff(const CollectionView& collection, const BoundTarget& bound, bool moved);

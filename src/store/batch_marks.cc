@@ -72,8 +72,7 @@ void Batch::MarkUnfed(const DocumentChange& change, bool deferred) {
       old = stored_.document();
     }
   }
-  const bson::View last =
-      change.patches.empty() ? change.document.value_or(bson::View()) : bson::View();
+  const bson::View last = change.document.value_or(bson::View());
   for (const Unfed& unfed : schema.unfed) {
     const bool of_index = unfed.index != kClusterMarks;
     if (of_index && tally_ != nullptr && tally_->IsGivenUp({schema.definition->id, unfed.index})) {

@@ -79,6 +79,8 @@ Tuning::Tuning(const Options& options)
               ? least_value_bytes
               : engine::MostValueBytes(least_value_bytes, runtime::Memory::Read().total_bytes)),
       flush_bytes(std::clamp(CacheBytes(options) / 4, 4 * kMiB, 256 * kMiB)),
+      // A quarter of the machine, by default. They lie in the kernel's cache.
+      overlay_bytes(3 * CacheBytes(options)),
       columns(options.columns) {}
 
 rocksdb::DBOptions Tuning::ForDatabase() const {

@@ -220,6 +220,15 @@ Value ValueAt(View document, Type type, uint64_t offset) {
   return {type, rest.Take(bson::ValueSize(type, rest.rest().data()))};
 }
 
+void PutChange(std::string& out, const PathChange& change) {
+  PutFixed(out, change.kind);
+  PutBytes(out, change.path);
+  if (change.kind == Kind::kTruncate) PutVarint(out, change.size);
+  if (change.kind != Kind::kSet) return;
+  PutFixed(out, change.value.type());
+  PutBytes(out, change.value.bytes());
+}
+
 }  // namespace
 
 std::optional<std::string> Describe(View old, View now, const EditNode* operators) {
@@ -229,13 +238,14 @@ std::optional<std::string> Describe(View old, View now, const EditNode* operator
 
 std::string WithValues(std::string_view description, View now) {
   std::string out;
-  ForEachChange(description, now, [&](const PathChange& change) {
-    PutFixed(out, change.kind);
-    PutBytes(out, change.path);
-    if (change.kind == Kind::kTruncate) PutVarint(out, change.size);
-    if (change.kind != Kind::kSet) return;
-    PutFixed(out, change.value.type());
-    PutBytes(out, change.value.bytes());
+  ForEachChange(description, now, [&](const PathChange& change) { PutChange(out, change); });
+  return out;
+}
+
+std::string WithValues(bson::Overlay overlay) {
+  std::string out;
+  overlay.ForEachReplaced([&](const Element& field) {
+    PutChange(out, {field.value.missing() ? Kind::kRemove : Kind::kSet, field.name, field.value});
   });
   return out;
 }

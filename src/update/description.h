@@ -11,6 +11,7 @@
 #include <string>
 #include <string_view>
 
+#include "bson/overlay.h"
 #include "bson/value.h"
 
 namespace underway::update {
@@ -36,6 +37,8 @@ std::optional<std::string> Describe(bson::View old, bson::View now,
 
 // A description points into the new document for its values. This one needs no document.
 std::string WithValues(std::string_view description, bson::View now);
+// The same for the top-level fields that an overlay replaces. Stored entries rely on its result.
+std::string WithValues(bson::Overlay overlay);
 
 void ForEachChange(std::string_view description, bson::View now,
                    absl::FunctionRef<void(const PathChange&)> visit);

@@ -23,11 +23,6 @@ namespace {
 
 Wait LacksIndex() { return {0, "this leader is still building a unique index"}; }
 
-// Borrows the edit.
-effect::Write WriteOf(const Edit& edit) {
-  return {edit.kind, edit.document, edit.old_bytes, edit.old_fields, edit.patch, edit.details};
-}
-
 }  // namespace
 
 Draft::Draft(Sequencer& sequencer, Term term, std::string_view ns, const Caller* caller)
@@ -229,6 +224,7 @@ void Draft::Merge(Edit&& edit) {
     claims_[ClaimSlot(claim.rule->index->id, claim.key)] = edit.id_key;
   }
   if (edit.sent) return;
+  if (basis_.set_version < kSetVersion9) edit.as_overlay.reset();
   if (edit.order == 0) edit.order = static_cast<uint32_t>(edits_.size() + superseded_.size() + 1);
   bytes_ += std::max<size_t>({edit.bytes(), edit.old_bytes, edit.entry_bytes / kEntryDiscount});
   Edit* const earlier = FindEdit(edit.id_key);
@@ -243,7 +239,7 @@ void Draft::Merge(Edit&& edit) {
   StageSuperseded(Superseded(both.document, both.details, both.order));
   both.order = edit.order;
   both.document = std::move(edit.document);
-  both.patch.clear();
+  both.as_overlay.reset();
   both.details = std::move(edit.details);
 }
 
@@ -264,17 +260,15 @@ void Draft::StageSession(std::string key, std::string value) {
 
 size_t Draft::LoggedBytes() const {
   size_t bytes = 0;
-  for (const Edit& edit : edits_) {
-    bytes += edit.patch.empty() ? edit.bytes() : edit.patch.size() + edit.details.size();
-  }
+  for (const Edit& edit : edits_) bytes += edit.bytes() - edit.spared_bytes();
   for (const Edit& edit : superseded_) bytes += edit.bytes();
   for (const auto& [key, value] : sessions_) bytes += value.size();
   return bytes;
 }
 
-size_t Draft::PatchedBytes() const {
+size_t Draft::OverlaidBytes() const {
   size_t bytes = 0;
-  for (const Edit& edit : edits_) bytes += edit.patch.empty() ? 0 : edit.bytes();
+  for (const Edit& edit : edits_) bytes += edit.spared_bytes() == 0 ? 0 : edit.bytes();
   return bytes;
 }
 
@@ -314,9 +308,9 @@ void Draft::DescribeIn(effect::Writes& writes) const {
   if (!edits_.empty()) writes.collection = collection_->definition().id;
   writes.ns = basis_.ns;
   if (superseded_.empty()) {
-    for (const Edit& edit : edits_) writes.writes.push_back(WriteOf(edit));
+    for (const Edit& edit : edits_) writes.writes.push_back(edit.AsWrite());
   } else {
-    for (const Edit* edit : EditsInOrder()) writes.writes.push_back(WriteOf(*edit));
+    for (const Edit* edit : EditsInOrder()) writes.writes.push_back(edit->AsWrite());
   }
   for (const auto& [key, value] : sessions_) writes.sessions.push_back({key, value});
 }
@@ -334,14 +328,14 @@ std::vector<effect::Writes> Draft::DescribeInOrder(const std::deque<Draft>& draf
     if (parts.back().collection != basis->collection()) {
       parts.push_back({.collection = basis->collection(), .ns = basis->ns});
     }
-    parts.back().writes.push_back(WriteOf(*edit));
+    parts.back().writes.push_back(edit->AsWrite());
   }
   return parts;
 }
 
 void Draft::MoveInto(Batch& batch) {
   if (!edits_.empty()) batch.collection = collection_->definition().id;
-  batch.bytes += LoggedBytes() + PatchedBytes();
+  batch.bytes += LoggedBytes() + OverlaidBytes();
   batch.items.reserve(edits_.size() + claims_.size() + sessions_.size());
   for (Edit& edit : edits_) {
     batch.items.push_back({DocumentSlot(batch.collection, edit.id_key),

@@ -66,8 +66,9 @@ class Draft {
   }
   // About the size of its entry.
   size_t LoggedBytes() const;
-  // Of the documents that its entry holds as patches, which apply must still copy whole.
-  size_t PatchedBytes() const;
+  // Of the documents that its entry holds as overlays, and that are large. Apply may copy them
+  // whole.
+  size_t OverlaidBytes() const;
   // Pieces are stored as well as logged. Their commit has none, since it was counted with them.
   Footprint footprint(bool in_pieces = false) const;
 

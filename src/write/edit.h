@@ -16,6 +16,14 @@ class Update;
 
 namespace underway::write {
 
+// How an update is logged as an overlay, in place of the Edit's own fields. See effect::Write.
+struct AsOverlay {
+  std::string overlay;
+  bool keeps_keys = false;
+  std::optional<bson::Document> place;  // The old fields, if it keeps the keys.
+  std::string details;                  // Empty if the Edit's serve.
+};
+
 struct Edit {
   effect::Kind kind = effect::Kind::kInsert;
   uint32_t order = 0;  // Among the edits of its entry, if that is not the order of staging.
@@ -24,18 +32,23 @@ struct Edit {
   uint32_t old_bytes = 0;
   std::vector<Claim> claims;
   std::optional<bson::Document> old_fields;  // See effect::Write.
-  std::string patch;                         // Likewise.
   std::string details;                       // Likewise.
   size_t entry_bytes = 0;                    // See Rules::Checked.
   bool adds_long_key = false;                // Likewise.
   bool sent = false;  // In a piece. A draft only checks and records its claims.
   size_t dropped_detail_bytes = 0;
+  std::optional<AsOverlay> as_overlay;  // Pieces and sets below version 9 do without it.
 
   // Once it is sent: frees what only the log needed. Its sizes stay as they were.
   void DropDetails();
   size_t detail_bytes() const { return details.size() + dropped_detail_bytes; }
   // About what it adds to an entry, if it is logged whole.
   size_t bytes() const { return document.bytes().size() + detail_bytes() + 8; }
+  // What it saves of that as an overlay, if its document is large. A small one is priced as whole,
+  // since its indexes can cost apply as much either way.
+  size_t spared_bytes() const;
+  // Borrows the edit.
+  effect::Write AsWrite() const;
   size_t weight() const { return Weight(bytes() + entry_bytes, 1); }
 };
 

@@ -18,8 +18,8 @@ constexpr int kOptimisticRounds = 3;
 constexpr int kRestartsBeforeHold = 2;
 // Of the edits that the commit of pieces carries itself.
 constexpr size_t kMaxCommitWeight = 4 << 20;
-// Applying a patch to a larger document would hold small writes up for milliseconds.
-constexpr size_t kMaxPatchedBesideSmall = 2 << 20;
+// Folding an overlay into a larger document would hold small writes up for milliseconds.
+constexpr size_t kMaxOverlaidBesideSmall = 2 << 20;
 constexpr int kMaxLostCommits = 2;  // Then the change is logged whole, which cannot starve.
 // With more large writes waiting, a selection is made again at its turn rather than held in memory.
 constexpr size_t kMaxWaitingSelections = 4;
@@ -565,7 +565,7 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
   std::unique_ptr<PieceWriter> piece_writer;
   const bool large =
       draft.LoggedBytes() > kMaxDirectWeight ||
-      (draft.PatchedBytes() > kMaxPatchedBesideSmall && services_.small_requests.Recent());
+      (draft.OverlaidBytes() > kMaxOverlaidBesideSmall && services_.small_requests.Recent());
   const bool in_pieces = may_use_pieces && large && MayUsePieces();
   if (in_pieces && !in_large_pool_) throw NeedsLargePool{};
   const DiskRoom::Hold room = RequireDiskRoom(draft.footprint(in_pieces), results.size());

@@ -19,7 +19,7 @@ std::optional<int64_t> Setback(const replica::MajorityClock& clock, Stamp stamp,
 
 }  // namespace
 
-// The log's own measure misses patches, which are short there but whole documents here.
+// The log's own measure misses overlays, which are short there but whole documents here.
 void Sequencer::AwaitRoom(Term term) {
   if (replica_.Congested()) throw Wait{0, "the set is overloaded"};
   if (crowded_at_.load() == 0) return;

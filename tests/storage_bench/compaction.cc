@@ -59,7 +59,10 @@ class Model {
   explicit Model(const Settings& settings) : settings_(settings) {
     rocksdb::Options options(
         engine::DatabaseOptions(*rocksdb::Env::Default(), 1, 1),
-        engine::FamilyOptions({.block_bytes = 4096, .point_reads = true, .scattered_updates = true},
+        engine::FamilyOptions({.block_bytes = 4096,
+                               .point_reads = true,
+                               .scattered_updates = true,
+                               .own_compactions = true},
                               engine::NewBlockCache(64 << 20), flush_bytes_, scheduler_));
     if (!settings.options.empty()) {
       options.level0_file_num_compaction_trigger = engine::CompactionLimits::kLevel0Tables;

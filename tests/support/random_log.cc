@@ -6,6 +6,7 @@
 
 #include "bson/builder.h"
 #include "bson/json.h"
+#include "bson/overlay.h"
 #include "effect/entry.h"
 
 namespace underway::test {
@@ -90,7 +91,8 @@ std::string RandomLog::NextEntry() {
 }
 
 std::optional<bson::Document> RandomLog::AddWrite(int number, effect::Writes& to,
-                                                  std::deque<bson::Document>& held) {
+                                                  std::deque<bson::Document>& held,
+                                                  std::deque<std::string>* overlays) {
   Withdraw(number);
   const auto found = documents_.find(number);
   const bson::Document* old = found == documents_.end() ? nullptr : &found->second;
@@ -105,6 +107,10 @@ std::optional<bson::Document> RandomLog::AddWrite(int number, effect::Writes& to
     return std::nullopt;
   }
   write.document = held.emplace_back(NewVersion(Id(number), old));
+  if (old != nullptr && overlays != nullptr && write.old_bytes % 3 != 0) {
+    write.overlay = overlays->emplace_back(bson::MakeOverlay(*old, write.document, 1 << 20));
+    write.keeps_keys = KeyFields(*old) == KeyFields(write.document);
+  }
   return held.back();
 }
 
@@ -128,7 +134,8 @@ std::string RandomLog::NextWrites(bool commits) {
   }
   effect::Writes entry{.collection = collection_};
   std::deque<bson::Document> held;
-  for (const int number : numbers) Set(number, AddWrite(number, entry, held));
+  std::deque<std::string> overlays;
+  for (const int number : numbers) Set(number, AddWrite(number, entry, held, &overlays));
   const std::string session = std::to_string(random_() % 40);
   const std::string result = random_() % 5 == 0 ? "" : std::to_string(random_());
   entry.sessions.push_back({session, result});
@@ -203,7 +210,7 @@ class Ahead {
 }  // namespace
 
 Model::Model(std::span<const std::string> payloads) {
-  std::map<std::string_view, std::string_view> by_id;
+  std::map<std::string_view, std::string> by_id;
   Ahead ahead;
   for (const std::string& payload : payloads) {
     effect::Entry entry = effect::Decode(payload);
@@ -212,7 +219,9 @@ Model::Model(std::span<const std::string> payloads) {
     if (writes == nullptr) continue;
     if (writes->pieces != 0) ahead.MoveInto(*writes);
     for (const effect::Write& write : writes->writes) {
-      by_id[write.id().bytes()] = write.document.bytes();
+      std::string& document = by_id[write.id().bytes()];
+      const std::string old = std::exchange(document, write.document.bytes());
+      if (write.is_relative()) effect::ApplyTo(bson::View(old), write, document);
       if (write.kind == effect::Kind::kDelete) by_id.erase(write.id().bytes());
     }
     for (const auto& [key, value] : writes->sessions) sessions[std::string(key)] = value;

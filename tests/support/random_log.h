@@ -2,8 +2,9 @@
 //
 // The documents hold every BSON type. Their fields `firm`, `status` and `tags` change often, and
 // may be missing or hold arrays, though `status` never does. Ids are few, so one batch often
-// inserts, updates, deletes and inserts the same one; some are prefixes of others. Now and then a
-// change goes ahead in pieces, among other entries that make it withdraw writes.
+// inserts, updates, deletes and inserts the same one; some are prefixes of others. Many updates are
+// overlays. Now and then a change goes ahead in pieces, among other entries that make it withdraw
+// writes.
 #pragma once
 
 #include <deque>
@@ -42,9 +43,10 @@ class RandomLog {
   std::string NextWrites(bool commits);
   std::string NextPiece();
   void MakePart();
-  // Returns what the document becomes. The write borrows from `held`.
+  // Returns what the document becomes. The write borrows from the last two.
   std::optional<bson::Document> AddWrite(int number, effect::Writes& to,
-                                         std::deque<bson::Document>& held);
+                                         std::deque<bson::Document>& held,
+                                         std::deque<std::string>* overlays = nullptr);
   void Withdraw(int number);
   void Set(int number, std::optional<bson::Document> document);
   bson::Document NewVersion(bson::Value id, const bson::Document* old);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "bson/overlay.h"
 #include "effect/patch.h"
 #include "job/drain.h"
 #include "job/migration/in_place.h"
@@ -75,7 +76,12 @@ void Apply(const store::CollectionView& collection, const Deferred& deferred, st
       const bool found =
           collection.snapshot().Get(collection.layout().deferral->buffer,
                                     DeferredChange::PatchKey(deferred.id_key, number), patch);
-      patched = effect::ApplyComposedPatch(patched, found ? patch.bytes() : "");
+      patched = effect::ApplyPatch(patched, found ? patch.bytes() : "");
+    }
+    if (!change.overlay.empty()) {
+      const std::string before = std::move(patched);
+      if (before.empty()) bson::FailWithoutDocument();
+      bson::Overlay(change.overlay).Apply(bson::View(before), patched);
     }
     document = bson::View(patched);
   }
@@ -167,6 +173,9 @@ size_t Replay::ApplySome(store::Step& step, double weight) {
   for (size_t bytes = 0; cursor.Valid() && changes.size() < most && bytes < kMostStepBytes;) {
     Deferred& change = changes.emplace_back(std::string(cursor.key()), std::string(cursor.value()),
                                             cursor.value().size());
+    if (const auto overlay = DeferredChange::Decode(change.change).overlay; !overlay.empty()) {
+      change.new_bytes = bson::Overlay(overlay).result_bytes();
+    }
     for (cursor.Next(); cursor.Valid() && cursor.key().starts_with(change.id_key); cursor.Next()) {
       change.new_bytes = std::max(change.new_bytes, effect::PatchedSize(cursor.value()));
     }

@@ -36,7 +36,10 @@ bool ColumnOutput::IsNewRow(std::string_view key) {
   if (!writer_ || !is_document) return false;
   // Only the newest version of a key is kept. A scan that must not see it reads the table.
   const size_t shared = SharedPrefix(key, last_key_.view());
-  if (shared == key.size()) return false;
+  if (shared == key.size()) {
+    writer_->AddOlderVersion();
+    return false;
+  }
   if (shared < kPrefixBytes) writer_->StartCollection();
   last_key_.assign(key);
   return true;
@@ -49,10 +52,10 @@ void ColumnOutput::Add(std::string_view key, std::optional<std::string_view> val
   FlushIfFull();
 }
 
-void ColumnOutput::AddOverlay(std::string_view key, std::string_view /*overlay*/,
+void ColumnOutput::AddOverlay(std::string_view key, std::string_view overlay,
                               uint64_t table_bytes) {
   if (!IsNewRow(key)) return;
-  writer_->Omit(key, table_bytes);
+  writer_->AddOverlay(key, overlay, table_bytes);
   FlushIfFull();
 }
 

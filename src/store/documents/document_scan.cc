@@ -151,13 +151,15 @@ struct DocumentScan::State {
   }
 
   // A document from columns lacks what a fold would check, and most overlays miss its paths.
-  bool MustFold() const {
+  bool MustFold() {
     if (first().group() == nullptr) return true;
     const bson::Overlay overlay = overlays.joined();
-    for (size_t i = 0; i < paths.size(); ++i) {
-      if (overlay.Touches(paths[i])) return true;
+    bool touched = false;
+    for (size_t i = 0; i < changes.size(); ++i) {
+      changes[i] = overlay.ChangeAt(paths[i]);
+      touched |= changes[i].has_value();
     }
-    return false;
+    return touched;
   }
 
   void ReportingDamage(const auto& read) const {
@@ -191,6 +193,8 @@ struct DocumentScan::State {
   bool alone = false;       // No other input is at the first one's key.
   ByteBuffer assembled;
   bson::OverlayChain overlays;  // Above the first input's document.
+  // What they do to each path, if the document is in columns.
+  std::vector<std::optional<bson::Value>> changes = decltype(changes)(paths.size());
   ByteBuffer key;
   std::string folded;
 };
@@ -243,7 +247,16 @@ bson::View DocumentScan::Fold(bson::View stored, bool whole) {
 }
 
 bool DocumentScan::PlainOfDocument(std::span<column::PlainValue> out) {
-  return state_->paths.Plain(document(), out);
+  const column::Paths& paths = state_->paths;
+  // Most overlays only replace plain values, so the document need not be put together.
+  bool plain = folds_ && input_->group() != nullptr && input_->group()->Plain(row(), out) == true;
+  for (size_t i = 0; plain && i < paths.size(); ++i) {
+    const std::optional<bson::Value>& now = state_->changes[i];
+    if (!now) continue;
+    out[i].value = *now;
+    plain = !now->missing() && !now->is(bson::Type::kArray) && !now->is(bson::Type::kDocument);
+  }
+  return plain || paths.Plain(document(), out);
 }
 
 uint32_t DocumentScan::checksum() {

@@ -64,9 +64,9 @@ class Level::Input : public ScanInput {
     end_row_ = 0;
     bool found = false;
     ReportingDamage([&] {
-      if (!std::exchange(overlay_, {}).empty()) rows_->Next();
+      if (!std::exchange(overlay_, {}).empty() && reads_rows_) rows_->Next();
       do {
-        found = group_ != nullptr || (reads_rows_ && ShowStoredRow());
+        found = ShowStoredRow() || ShowGroupRows();
       } while (!found && StartStretch());
     });
     return found;
@@ -83,11 +83,18 @@ class Level::Input : public ScanInput {
                   table_->directory + "/" + table_->relative_filename, table_->size, key);
   }
 
+  void ReadRows(std::string_view limit) {
+    limit_.assign(limit);
+    reads_rows_ = true;
+    SkipTo(from_.view());
+  }
+
   bool ShowStoredRow() {
+    if (!reads_rows_) return false;
     for (engine::TableFile& rows = *rows_; rows.valid(); rows.Next()) {
       if (rows.sequence() > bounds_.sequence || CompareBytes(rows.key(), from_.view()) < 0)
         continue;
-      if (CompareBytes(rows.key(), limit_) >= 0) break;
+      if (CompareBytes(rows.key(), limit_.view()) >= 0) break;
       key_ = rows.key();
       deleted_ = rows.deleted();
       if (rows.is_overlay()) {
@@ -98,26 +105,49 @@ class Level::Input : public ScanInput {
       }
       return true;
     }
+    reads_rows_ = false;
+    return false;
+  }
+
+  // Its next overlay, or else the rows up to that.
+  bool ShowGroupRows() {
+    while (next_row_ < group_end_) {
+      const uint32_t stop = overlays_.empty() ? group_end_ : overlays_.front().number;
+      if (next_row_ < stop) {
+        group_ = loaded_.get();
+        end_row_ = std::min(stop, group_end_);
+        ShowRow(std::exchange(next_row_, end_row_));
+        return true;
+      }
+      key_ = loaded_->keys()[next_row_++];
+      from_.assign(key_);
+      deleted_ = false;
+      overlay_ = loaded_->overlays().overlay(overlays_.front());
+      overlays_ = overlays_.subspan(1);
+      if (!overlay_.empty()) return true;
+      ReadRows(std::string(key_) + '\0');
+      if (ShowStoredRow()) return true;
+    }
     return false;
   }
 
   bool StartStretch() {
-    reads_rows_ = false;
     if (!file_ || ++number_ >= file_->groups() || file_->first_key(number_) >= bounds_.end) {
       if (unread_.empty()) return false;
       StartTable();
+    } else {
+      from_.assign(file_->first_key(number_));  // The last key's overlay may not have been passed.
     }
-    limit_ = bounds_.end;
+    std::string_view limit = bounds_.end;
     if (file_) {
       loaded_ = level_.Load(*table_, *file_, number_, bounds_);
       if (loaded_) {
         StartGroup();
         return true;
       }
-      if (number_ + 1 < file_->groups()) limit_ = std::min(limit_, file_->first_key(number_ + 1));
+      if (number_ + 1 < file_->groups()) limit = std::min(limit, file_->first_key(number_ + 1));
     }
-    reads_rows_ = true;
-    SkipTo(from_.view());
+    ReadRows(limit);
     return true;
   }
 
@@ -132,13 +162,10 @@ class Level::Input : public ScanInput {
   }
 
   void StartGroup() {
-    const uint32_t first = loaded_->keys().LowerBound(from_.view());
-    const uint32_t end = loaded_->keys().LowerBound(bounds_.end);
-    if (first >= end) return;
-    column_rows.Add(end - first);
-    group_ = loaded_.get();
-    end_row_ = end;
-    ShowRow(first);
+    next_row_ = loaded_->keys().LowerBound(from_.view());
+    group_end_ = std::max(next_row_, loaded_->keys().LowerBound(bounds_.end));
+    overlays_ = loaded_->overlays().From(next_row_);
+    column_rows.Add(group_end_ - next_row_);
   }
 
   Level& level_;
@@ -151,10 +178,12 @@ class Level::Input : public ScanInput {
   std::shared_ptr<const column::File> file_;
   size_t number_ = 0;  // Of the group.
   std::shared_ptr<const column::Group> loaded_;
+  uint32_t next_row_ = 0, group_end_ = 0;               // The group's rows that are left,
+  std::span<const column::OverlayRows::Row> overlays_;  // and its overlays from there on.
 
   std::optional<engine::TableFile> rows_;
   bool reads_rows_ = false;
-  std::string_view limit_;
+  ByteBuffer limit_;
   int64_t table_rows_ = 0;
 };
 

@@ -124,6 +124,11 @@ std::optional<bson::Document> Rules::KeyFields(bson::View document) const {
   return bson::Document(std::string(fields, end));
 }
 
+bool Rules::KeysOutlast(const bson::Overlay& overlay) const {
+  const auto touched = [&](const std::string& name) { return overlay.Touches({&name, 1}); };
+  return !keyed_.whole_document && std::ranges::none_of(keyed_.names, touched);
+}
+
 Rules::Place Rules::PlaceOf(std::optional<bson::View> old,
                             std::optional<bson::View> document) const {
   thread_local store::DocumentKey key, old_key;

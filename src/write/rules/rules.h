@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "bson/overlay.h"
 #include "catalog/catalog.h"
 #include "expr/field_set.h"
 #include "index/keys.h"
@@ -59,6 +60,8 @@ class Rules {
   bool KeysOutlast(const update::Update& update) const {
     return settled_ && !update.MayChange(keyed_names_);
   }
+  // Whether it changes none of the fields that decide a document's keys.
+  bool KeysOutlast(const bson::Overlay& overlay) const;
 
   const catalog::Collection& collection() const { return *collection_; }
   // Of the unique index on _id that a collection with a default collation has, or else null.

@@ -74,7 +74,7 @@ def test_members_take_turns_in_both_directions(invoices):
         job, aside = hold(invoices, "scan")
         with pytest.raises(NotPrimaryError, match="in place"):
             invoices.on(aside).find_one()
-        for large["firm"] in range(5):  # The log has only patches of it.
+        for large["firm"] in range(5):  # The log has only overlays of it.
             invoices.collection.update_one({"_id": -1}, {"$set": {"firm": large["firm"]}})
     invoices.collection.update_many({}, {"$set": {"note": "n" * 3000}})  # It takes pieces.
     for document in invoices.model.values():

@@ -331,12 +331,16 @@ def test_the_only_copy_waits_if_it_cannot_replay_its_log(make_set):
     members = make_set(1)
     (member,) = members.members
     scans = members.client.shop.scans
-    scans.insert_many({"_id": i, "n": 0, "b": os.urandom(100_000)} for i in range(3))
+    scans.create_index([("n", 1), ("long", 1)])
+    scans.insert_many(
+        {"_id": i, "n": 0, "long": "x" * 2000, "b": os.urandom(100_000)} for i in range(3)
+    )
     member.stop()
     store, flushed = member.dir / "store", members.root / "flushed"
     shutil.copytree(store, flushed)
     members.start()
-    scans.update_one({"_id": 1}, {"$inc": {"n": 1}})  # It is logged as a patch.
+    # The indexed fields are too long for the log, so apply must read the document.
+    scans.update_one({"_id": 1}, {"$inc": {"n": 1}})
     member.kill()
     shutil.rmtree(store)
     flushed.rename(store)

@@ -82,7 +82,7 @@ def test_a_backup_passes_over_damaged_members_to_a_whole_one(members, make_set, 
 
 
 def change_every_scan(members, round):
-    """With each kind of entry. A small change of a large scan is logged as a patch."""
+    """With each kind of entry. A small change of a large scan is logged as an overlay."""
     client = members.client
     scans = client.shop.scans
     for i in range(round - 99, SCANS // 3, 2):

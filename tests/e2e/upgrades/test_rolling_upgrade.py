@@ -90,7 +90,7 @@ def write_many_kinds(members, name):
     db = members.new_client()[name]
     db.notes.insert_many({"_id": number, "n": 0, "text": "x" * 1000} for number in range(3000))
     db.notes.update_one({"_id": 0}, {"$set": {"text": "long " * 20_000}})
-    db.notes.update_one({"_id": 0}, {"$inc": {"n": 7}})  # It is logged as a patch.
+    db.notes.update_one({"_id": 0}, {"$inc": {"n": 7}})  # A patch in 0.6.1, and then an overlay.
     db.notes.update_many({}, {"$inc": {"n": 1}})  # It is logged in pieces.
     db.notes.find_one_and_replace({"_id": 1}, {"n": 100})
     db.notes.delete_many({"_id": {"$gte": 2000}})

@@ -2,47 +2,28 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
-
 #include "base/coding.h"
 #include "base/error.h"
 #include "bson/json.h"
 #include "effect/entry.h"
+#include "support/old_patch.h"
 
 namespace underway::effect {
 namespace {
 
-std::string Text(std::mt19937& random, size_t size, int letters) {
-  std::string text(size, 0);
-  for (char& letter : text) letter = static_cast<char>(random() % letters);
-  return text;
-}
-
-TEST(Patch, AFewEditsAnywhereGiveAShortPatchAndTheNewVersion) {
-  std::mt19937 random(1);
-  for (int round = 0; round < 300; ++round) {
-    const int letters = std::array{1, 2, 256}[round % 3];
-    const std::string old = Text(random, 100'000 + random() % 300, letters);
-    std::string now = old;
-    for (int edit = 0; edit <= round % 4; ++edit) {
-      const size_t at = std::array<size_t, 3>{0, now.size(), random() % now.size()}[random() % 3];
-      now.replace(at, random() % 500, Text(random, random() % 500, 256));
-    }
-    const std::string patch = MakePatch(old, now);
-    ASSERT_FALSE(patch.empty()) << round;
-    EXPECT_LT(patch.size(), 5000) << round;
-    ASSERT_EQ(ApplyPatch(old, patch), now) << round;
-  }
-}
-
-TEST(Patch, IsNotMadeForASmallDocumentOrALargeChange) {
-  EXPECT_EQ(MakePatch(std::string(1000, 'a'), std::string(1001, 'a')), "");
-  EXPECT_EQ(MakePatch(RandomBytes(100'000), RandomBytes(100'000)), "");
+TEST(Patch, TakesNewBytesInTurnWithRangesInAnyOrder) {
+  const std::string now = "xx6789y0123";
+  std::string patch(1, static_cast<char>(now.size()));
+  PutFixed(patch, Checksum(now));
+  patch += std::string_view("\2xx\6\4\1y\0\4\0\0\0", 12);
+  EXPECT_EQ(PatchedSize(patch), now.size());
+  EXPECT_EQ(ApplyPatch("0123456789", patch), now);
 }
 
 TEST(Patch, RefusesAnotherOldVersionAndEveryTruncation) {
   std::string old = RandomBytes(100'000);
-  const std::string patch = MakePatch(old, old + "more");
+  const std::string patch = test::OldPatch(old, "more" + old);
+  EXPECT_TRUE(ApplyPatch(old, patch) == "more" + old);
   for (size_t size = 0; size < patch.size(); ++size) {
     EXPECT_THROW(ApplyPatch(old, patch.substr(0, size)), Error) << size;
   }
@@ -59,20 +40,25 @@ TEST(Patch, ItsEntryHasOnlyTheId) {
   EXPECT_EQ(write.patch, "patch");
 }
 
-TEST(Patch, AnyNumberComposeIntoOneThatIsNoLargerThanTheDocument) {
-  std::mt19937 random(2);
-  for (const int letters : {1, 2, 256}) {
-    const std::string first = Text(random, 70'000, letters);
-    std::string now = first, composed = MakePatch(first, first);
-    while (now.size() < 3 * first.size()) {
-      const std::string old = now;
-      now.replace(random() % now.size(), random() % 500, Text(random, random() % 1500, letters));
-      composed = ComposePatches(composed, MakePatch(old, now));
-      ASSERT_TRUE(ApplyComposedPatch(first, composed) == now);
-      ASSERT_LT(composed.size(), now.size());
-    }
-    EXPECT_THROW(ComposePatches(MakePatch(first, first), MakePatch(now, now + "x").substr(0, 13)),
-                 Error);
+TEST(Overlay, OnlyItsEntryHasVersionNineAndThatHasTheIdOnce) {
+  const bson::Document document = bson::FromJson(R"({"_id": "the id", "firm": 1, "total": 12})");
+  const bson::Document fields = bson::FromJson(R"({"_id": "the id", "firm": 1})");
+  Write write{.kind = Kind::kUpdate, .document = document, .old_bytes = 19};
+  EXPECT_EQ(Encode({.body = Writes{3, {write}}}).front(), kSetVersion8);
+  write.overlay = "overlay";
+  for (const bool has_fields : {false, true}) {
+    write.keeps_keys = !has_fields;
+    if (has_fields) write.old_fields = fields;
+    const std::string payload = Encode({.body = Writes{3, {write}}});
+    EXPECT_EQ(payload.front(), kSetVersion9);
+    EXPECT_EQ(Encode({.body = Transaction{{Writes{3, {write}}}}}).front(), kSetVersion9);
+    EXPECT_EQ(payload.find("the id"), payload.rfind("the id"));
+    EXPECT_EQ(payload.find("total"), std::string::npos);
+    const Write read = std::get<Writes>(Decode(payload).body).writes.at(0);
+    EXPECT_EQ(read.id().AsString(), "the id");
+    EXPECT_EQ(read.overlay, "overlay");
+    EXPECT_EQ(read.keeps_keys, !has_fields);
+    EXPECT_EQ(read.old_fields.has_value(), has_fields);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <ranges>
 
 #include "unit/engine/model_levels.h"
 
@@ -14,8 +15,11 @@ constexpr uint64_t kDocumentBytes = ModelLevels::kDocumentBytes;
 
 class Family {
  public:
-  explicit Family(uint32_t documents, uint64_t free_bytes = UINT64_MAX)
-      : model({.least_table_bytes = 64 * kDocumentBytes, .free_bytes = free_bytes}),
+  explicit Family(uint32_t documents, uint64_t free_bytes = UINT64_MAX,
+                  uint64_t overlay_bytes = UINT64_MAX)
+      : model({.least_table_bytes = 64 * kDocumentBytes,
+               .free_bytes = free_bytes,
+               .overlay_bytes = overlay_bytes}),
         versions_(documents) {
     for (uint32_t key = 0; key < documents; ++key) Write(key);
   }
@@ -28,6 +32,21 @@ class Family {
   }
   void Churn(int writes, int deletes_in_ten = 0) {
     for (int i = 0; i < writes; ++i) Write(random_() % versions_.size(), i % 10 < deletes_in_ten);
+  }
+  // A flush holds ten times as many of these. Returns the most that waited beneath level 0.
+  uint64_t Overlay(int writes) {
+    uint64_t most = 0;
+    for (int i = 0; i < writes; ++i) {
+      const auto key = static_cast<uint32_t>(random_() % versions_.size());
+      unflushed_.push_back({.key = key, .version = versions_[key] = ++writes_, .overlay = true});
+      if (unflushed_.size() < 10 * kPerFlush) continue;
+      model.Flush(std::exchange(unflushed_, {}));
+      uint64_t waiting = 0;
+      for (const ListedTable& table : model.levels() | std::views::drop(1) | std::views::join)
+        waiting += table.overlays;
+      most = std::max(most, waiting);
+    }
+    return most;
   }
   void ExpectNewestVersions() const {
     for (uint32_t key = 0; key < versions_.size(); ++key) {
@@ -62,6 +81,32 @@ TEST(CompactionPickerTest, MakesPilesInLevel0OnlyAboveALargeFamily) {
   EXPECT_GT(large.model.piles, 10);
   EXPECT_LT(large.model.levels()[0].size(), CompactionLimits::kLevel0Tables);
   large.ExpectNewestVersions();
+}
+
+TEST(CompactionPickerTest, FoldsOverlaysSoonerIfTheyWouldNotFitInMemory) {
+  constexpr uint32_t kDocuments = 60'000, kWrites = 120'000;
+  constexpr uint64_t kFitting = kDocuments / 3;
+  Family whole(kDocuments), ample(kDocuments), none(kDocuments, UINT64_MAX, 0);
+  Family tight(kDocuments, UINT64_MAX, kFitting * ModelLevels::kOverlayBytes);
+  whole.Churn(kWrites / 4);
+  EXPECT_LT(ample.Overlay(kWrites), kDocuments / 2);
+  EXPECT_LT(tight.Overlay(kWrites), kFitting);
+  EXPECT_LT(none.Overlay(kWrites), kDocuments / 4);
+  EXPECT_LT(ample.model.rewritten_bytes, tight.model.rewritten_bytes);
+  EXPECT_LT(tight.model.rewritten_bytes, none.model.rewritten_bytes);
+  EXPECT_LT(none.model.rewritten_bytes, 4 * whole.model.rewritten_bytes / 2);
+  ample.ExpectNewestVersions();
+}
+
+TEST(CompactionPickerTest, AFewTablesOfOverlaysMakeLevel0DueOnlyInASmallFamily) {
+  Levels levels(7);
+  const ListedTable flushed{
+      .name = "new", .last_key = "z", .bytes = 50'000, .entries = 1000, .overlays = 1000};
+  levels[0].assign(CompactionLimits::kLeastLevel0Tables, flushed);
+  levels[6] = {{"oldest", "a", "z", 5'000'000, 5000}};
+  EXPECT_TRUE(PickCompaction(levels, {}));
+  levels[6] = {{"oldest", "a", "z", 50'000'000, 50'000}};
+  EXPECT_FALSE(PickCompaction(levels, {}));
 }
 
 TEST(CompactionPickerTest, MakesNoPileBesideAnIngestedTable) {

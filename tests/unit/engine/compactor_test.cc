@@ -23,7 +23,10 @@ TEST(CompactorTest, KeepsEveryNewestVersionBesideFlushesAndOtherCompactions) {
   const test::TempDir directory;
   rocksdb::Options options(
       DatabaseOptions(*rocksdb::Env::Default(), 1, 2),
-      FamilyOptions({.block_bytes = 4096, .point_reads = true, .scattered_updates = true},
+      FamilyOptions({.block_bytes = 4096,
+                     .point_reads = true,
+                     .scattered_updates = true,
+                     .own_compactions = true},
                     NewBlockCache(1 << 20), 1 << 20, runtime::MakeScheduler()));
   options.create_if_missing = true;
   options.compression = rocksdb::kNoCompression;
@@ -74,9 +77,10 @@ TEST(CompactorTest, KeepsEveryNewestVersionBesideFlushesAndOtherCompactions) {
 TEST(CompactorTest, APileKeepsItsPlaceAmongTheFlushes) {
   const test::TempDir directory;
   const auto scheduler = runtime::MakeScheduler();
-  rocksdb::Options options(DatabaseOptions(*rocksdb::Env::Default(), 1, 2),
-                           FamilyOptions({.block_bytes = 4096, .scattered_updates = true},
-                                         NewBlockCache(1 << 20), 1 << 20, scheduler));
+  rocksdb::Options options(
+      DatabaseOptions(*rocksdb::Env::Default(), 1, 2),
+      FamilyOptions({.block_bytes = 4096, .scattered_updates = true, .own_compactions = true},
+                    NewBlockCache(1 << 20), 1 << 20, scheduler));
   options.create_if_missing = true;
   options.compression = rocksdb::kNoCompression;
   rocksdb::DB* opened = nullptr;

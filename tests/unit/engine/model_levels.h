@@ -11,10 +11,12 @@ namespace underway::engine {
 class ModelLevels {
  public:
   static constexpr uint64_t kDocumentBytes = 1000;
+  static constexpr uint64_t kOverlayBytes = 50;
   struct Record {
     uint32_t key = 0;
     uint32_t version = 0;
     bool deleted = false;
+    bool overlay = false;
   };
 
   explicit ModelLevels(CompactionLimits limits, size_t levels = 7)
@@ -72,6 +74,11 @@ class ModelLevels {
   void Write(std::vector<Record> records, const CompactionPlan& plan) {
     std::ranges::sort(records, {},
                       [](Record each) { return uint64_t{each.key} << 32 | ~each.version; });
+    // An overlay folds into the newest whole version that it meets.
+    for (size_t i = records.size(); i > 1; --i) {
+      if (records[i - 2].key == records[i - 1].key)
+        records[i - 2].overlay &= records[i - 1].overlay;
+    }
     records.erase(std::ranges::unique(records, {}, &Record::key).begin(), records.end());
     std::vector<ListedTable>& level = levels_[plan.level];
     if (&level == &levels_.back()) std::erase_if(records, [](Record each) { return each.deleted; });
@@ -85,11 +92,15 @@ class ModelLevels {
         open = &records_[level.emplace_back(std::to_string(++made_), key).name];
       }
       open->push_back(record);
-      const uint64_t bytes = record.deleted ? kDocumentBytes / 50 : kDocumentBytes;
+      const uint64_t bytes = record.deleted   ? kDocumentBytes / 50
+                             : record.overlay ? kOverlayBytes
+                                              : kDocumentBytes;
       ListedTable& table = level.back();
       table.last_key = key;
       table.bytes += bytes;
       table.tombstones += record.deleted;
+      table.overlays += record.overlay;
+      table.overlay_block_bytes += record.overlay ? bytes : 0;
       ++table.entries;
       stored_bytes += bytes;
     }

@@ -4,11 +4,12 @@
 
 #include "apply/pins.h"
 #include "base/set_version.h"
-#include "effect/patch.h"
+#include "bson/overlay.h"
 #include "job/drain.h"
 #include "job/migration/replay.h"
 #include "job/migration/step_aside.h"
 #include "runtime/disk_ledger.h"
+#include "support/old_patch.h"
 #include "unit/job/fixture.h"
 
 namespace underway::job {
@@ -32,18 +33,24 @@ class InPlaceTest : public JobTest {
 
   const store::CollectionView& View() { return *(held_ = db_->Current())->FindCollection(id_); }
 
-  // With no old fields, and as a patch if it can be one.
+  // With no old fields, and relative to the old document if little of a large one has changed.
   effect::Write WriteOf(int id, std::optional<bson::Document> document) {
     const std::string old = model_.contains(id) ? model_[id] : "";
     effect::Write write{.kind = !document     ? effect::Kind::kDelete
                                 : old.empty() ? effect::Kind::kInsert
                                               : effect::Kind::kUpdate,
                         .old_bytes = static_cast<uint32_t>(old.size())};
-    if (document) write.patch = kept_.emplace_back(effect::MakePatch(old, document->bytes()));
+    if (document && old.size() > 64 << 10) {
+      write.overlay = kept_.emplace_back(
+          bson::MakeOverlay(bson::View(old), *document, document->bytes().size() / 8));
+    }
+    if (logs_patches_ && !std::exchange(write.overlay, {}).empty()) {
+      write.patch = kept_.emplace_back(test::OldPatch(old, document->bytes()));
+    }
     document ? void(model_[id] = document->bytes()) : void(model_.erase(id));
     if (!document) document = bson::Builder().Add("_id", id).Finish();
     write.document = bson::View(kept_.emplace_back(document->bytes()));
-    patches_ += write.patch.empty() ? 0 : 1;
+    patches_ += write.is_relative() ? 1 : 0;
     return write;
   }
 
@@ -154,6 +161,7 @@ class InPlaceTest : public JobTest {
   Standing standing_{.may_ask = true, .has_turn = true};
   bool deferred_ = false;
   int patches_ = 0;
+  bool logs_patches_ = false;  // As release 0.6.1 does, in place of overlays.
   std::deque<std::string> kept_;
   std::shared_ptr<const store::Snapshot> held_;
 };
@@ -222,14 +230,29 @@ TEST_F(InPlaceTest, ALostTableIsDamageAndNeverAnEmptyCollection) {
   EXPECT_TRUE(Released());
 }
 
-TEST_F(InPlaceTest, TheBufferHoldsOnePatchForEachDocument) {
+TEST_F(InPlaceTest, TheBufferHoldsOneOverlayForEachDocument) {
   Load(100);
   Store(0, 100'000, "first");
   StartMigration(kFormat2);
   while (!Released()) Round(/*writes=*/0);
   for (int i = 0; i < 50; ++i) Store(0, 100'000 + 10'000 * i, RandomBytes(1000));
   EXPECT_EQ(patches_, 50);
-  EXPECT_EQ(CountSideRecords(*db_->Current(), View().layout().deferral->buffer), 2);
+  EXPECT_EQ(CountSideRecords(*db_->Current(), View().layout().deferral->buffer), 1);
+  while (Round(/*writes=*/0)) continue;
+  ExpectEnd(kFormat2);
+}
+
+TEST_F(InPlaceTest, OverlaysFollowThePatchesOfAnOlderLeader) {
+  Load(100);
+  logs_patches_ = true;
+  for (const char* const mark : {"first", "second"}) Store(0, 100'000, mark);
+  StartMigration(kFormat2);
+  while (!Released()) Round(/*writes=*/0);
+  for (int i = 0; i < 6; ++i) {
+    logs_patches_ = i < 3;
+    Store(0, 100'000 + 100 * i, RandomBytes(100));
+  }
+  EXPECT_EQ(patches_, 7);
   while (Round(/*writes=*/0)) continue;
   ExpectEnd(kFormat2);
 }

@@ -13,7 +13,7 @@
 #include "base/metrics.h"
 #include "bson/builder.h"
 #include "bson/json.h"
-#include "effect/patch.h"
+#include "bson/overlay.h"
 #include "log/disk.h"
 #include "runtime/policy.h"
 #include "runtime/scheduler.h"
@@ -66,11 +66,11 @@ TEST(StoreMachine, DamageThatAnEntryMeetsInASideBufferIsReported) {
   ASSERT_GE(damaged, 1);
   db.emplace(options, 1);
 
-  const std::string patch = effect::MakePatch(old.bytes(), now.bytes());
+  const std::string overlay = bson::MakeOverlay(old, now, 100);
   const effect::Write write{.kind = effect::Kind::kUpdate,
                             .document = now.view(),
                             .old_bytes = static_cast<uint32_t>(old.bytes().size()),
-                            .patch = patch};
+                            .overlay = overlay};
   const std::string payload = effect::Encode({.body = effect::Writes{id, {write}}});
   const Committed entry{.position = db->Current()->position() + 1, .payload = payload};
   EXPECT_THROW(StoreMachine(db->store(), db->applier(), nullptr).Apply({&entry, 1}), Error);

@@ -48,10 +48,11 @@ struct Paused {
 };
 
 TEST(EditTest, ASentEditKeepsItsSizesAndFreesItsDetails) {
-  Edit edit{.patch = std::string(1000, 'p'), .details = std::string(9000, 'd')};
+  Edit edit{.details = std::string(9000, 'd'), .as_overlay = AsOverlay{std::string(1000, 'p')}};
   const size_t weight = edit.weight();
   edit.DropDetails();
-  EXPECT_LT(edit.details.capacity() + edit.patch.capacity(), 100);
+  EXPECT_LT(edit.details.capacity(), 100);
+  EXPECT_FALSE(edit.as_overlay);
   EXPECT_EQ(edit.detail_bytes(), 9000);
   EXPECT_EQ(edit.weight(), weight);
 }
