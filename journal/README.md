@@ -9,7 +9,7 @@ The lists below say what each design note decided.
 - [Consensus: the decisions](design/consensus.md): The node is a pure state machine that never touches a disk. A member whose disk may be stale counts only in a quorum of every member.
 - [The log: the decisions](design/log.md): Entries, terms, votes and truncations are frames in one stream that is never rewritten. Only a later frame that vouches for a missing one proves damage.
 - [Keeping a day of log](design/keeping-old-log.md): trimmed segments are linked into a history, and compressed later with a small share of the cores.
-- [What a log entry carries](design/log-contents.md): An entry holds the whole new document and its old key fields, so apply reads nothing. Only large documents are logged as patches.
+- [What a log entry carries](design/log-contents.md): An entry holds the whole new document and its old key fields, so apply reads nothing. Small updates have since become [overlays](design/overlays.md).
 - [Cluster times that follow the clock](design/cluster-time.md): Each entry carries its own time, which is one that a majority of clocks have reached. An idle set logs a tick each second.
 - [Change streams from the log](design/change-streams.md): the leader describes each write, and streams share the work of filtering.
 - [An archive](design/archive.md): immutable bases and slices, joined by history id, and a mark on stamps that may be too early.
@@ -26,7 +26,8 @@ The lists below say what each design note decided.
 
 - [Applying the log on several threads](design/apply.md): A batch is reduced to one change for each document, and every thread writes its own part.
 - [Applying before the member's own sync](design/apply-before-sync.md): A member applies up to 16 MiB past its durable log, and waits for the log before each flush.
-- [Compacting documents](design/compaction.md): Our own picker writes a fifth less than levels, in a quarter of the tables. Piles in level 0 save a fifth more in a simulation. Storing changes apart would cost more in reads than it saves.
+- [Compacting documents](design/compaction.md): Our own picker writes a fifth less than levels, in a quarter of the tables. Piles in level 0 save a fifth more in a simulation.
+- [Small updates as overlays](design/overlays.md): Of six designs, keep the tree, and log and store only the new values. Segments would write less, but undo columns and clustering.
 - [Reading a document that is not in memory](design/cold-reads.md): Fetch it before its request runs, since unwinding and the second run cost more than the pool. Then look it up without RocksDB, in batches.
 - [Tuning the store](design/storage-tuning.md): A cache of the latest values and a lock-free block cache won. Smaller blocks and no compression lost.
 - [The key encoding](design/key-encoding.md): A number's key is its whole part, then the double below it, then digits only if needed.
