@@ -12,6 +12,7 @@
 #include "cli/statement_task.h"
 #include "cli/status.h"
 #include "cli/tasks.h"
+#include "mirror/state.h"
 
 namespace underway::cli {
 namespace {
@@ -110,7 +111,9 @@ class RolloutRunner {
     for (const client::Uri& uri : uris) sets_.push_back({uri});
   }
 
-  bool Run(const Work& work, const CommonOptions& options) {
+  // With `follows_moves`, the work is done again wherever data has arrived since it began.
+  bool Run(const Work& work, bool follows_moves, const CommonOptions& options) {
+    follows_moves_ = follows_moves;
     std::vector<std::jthread> threads;
     threads.reserve(sets_.size());
     for (size_t i = 0; i < sets_.size(); ++i) threads.emplace_back([&, i] { RunOne(i, work); });
@@ -119,7 +122,10 @@ class RolloutRunner {
     while (!changed_.wait_for(lock, 200ms, [&] { return rollout_.Finished(); })) {
       display.Show(Progress());
     }
+    lock.unlock();
     display.Show({});
+    while (follows_moves && rollout_.Count(State::kDone) == sets_.size() && Repeat(work, display)) {
+    }
     return Conclude(options);
   }
 
@@ -129,7 +135,45 @@ class RolloutRunner {
     double percent = 0;
     bson::Document result;
     std::string error;
+    std::optional<bson::Document> arrivals;  // As its work began, if the user may read them.
   };
+
+  static std::optional<bson::Document> ArrivalsIn(Client& client) try {
+    return mirror::Arrivals(client);
+  } catch (const Error& error) {
+    if (error.code() != Code::kUnauthorized) throw;
+    return std::nullopt;
+  }
+
+  // A firm escapes the work if it moves from a set that has not done it to one that has. None can
+  // have, if after all the work no set shows an arrival since it began. Returns whether one did.
+  bool Repeat(const Work& work, ProgressDisplay& display) {
+    bool repeated = false;
+    for (size_t i = 0; i < sets_.size(); ++i) {
+      Set& set = sets_[i];
+      try {
+        Client client(set.uri);
+        const std::optional<bson::Document> now = ArrivalsIn(client);
+        if (!now) {
+          display.Say(
+              fmt::format("Without the right to read admin, this cannot tell whether a firm has "
+                          "moved to {} meanwhile.",
+                          SetName(set.uri)));
+        }
+        if (std::exchange(set.arrivals, now) == now) continue;
+        display.Say(fmt::format("Data has moved to {} meanwhile, so it runs there again.",
+                                SetName(set.uri)));
+        set.result =
+            work(client, {[](const std::string&) {}, [](int64_t, const client::SetJobs&) {}});
+        repeated = true;
+      } catch (const Error& error) {
+        set.error = error.what();
+        rollout_.Report(i, State::kFailed);
+        return false;
+      }
+    }
+    return repeated;
+  }
 
   void RunOne(size_t index, const Work& work) {
     Set& set = sets_[index];
@@ -144,6 +188,7 @@ class RolloutRunner {
       if (!AwaitTurn(index)) return;
       Client client(set.uri);
       client.Leader();
+      if (follows_moves_) set.arrivals = ArrivalsIn(client);
       began = true;
       set.result = work(client, {[](const std::string&) {}, show});
     } catch (const Error& error) {
@@ -225,6 +270,7 @@ class RolloutRunner {
   Rollout rollout_;
   std::optional<std::vector<std::string>> skipped_;
   std::vector<Set> sets_;
+  bool follows_moves_ = false;
 };
 
 template <class Task>
@@ -255,7 +301,7 @@ struct FleetTask : FleetOptions {
     bool repeats = false;
     if constexpr (kMayRepeat) repeats = task.Repeats();
     return RolloutRunner(sets, width, repeats ? std::optional(skipped) : std::nullopt)
-        .Run(work, *this);
+        .Run(work, /*follows_moves=*/std::is_base_of_v<DeleteTask, Task>, *this);
   }
 
   static constexpr bool kMayRepeat = std::is_same_v<Task, ReplaceTask>;

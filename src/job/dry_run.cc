@@ -40,6 +40,7 @@ class DryRun {
       runs_ = {};
       Sort(*collection, /*columns=*/false);
     }
+    RefuseUnindexable(*collection);
     Search();
     bson::Builder out;
     out.Add("duplicateKeys", duplicate_keys_);
@@ -79,6 +80,16 @@ class DryRun {
         return;
       }
     }
+  }
+
+  // With the error that would abort the build.
+  void RefuseUnindexable(const store::CollectionView& collection) {
+    const MemoryPool::Lease lease(env_.memory, BlockBytes(runs_.runs), 0);
+    const std::string section{0, static_cast<char>(store::Section::kUnindexable)};
+    const Range range{section, store::PrefixEnd(section)};
+    const Merger first(files_, runs_.runs, range);
+    if (!first.Valid()) return;
+    throw UnindexableError(collection, spec_, first.key().substr(section.size()), first.value());
   }
 
   void Search() {

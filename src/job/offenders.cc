@@ -77,6 +77,15 @@ Error DuplicateKeyError(const store::CollectionView& collection, const catalog::
   return {Code::kDuplicateKey, message, details.FinishBytes()};
 }
 
+Error UnindexableError(const store::CollectionView& collection, const catalog::IndexSpec& spec,
+                       std::string_view doc_key, std::string_view reason) {
+  store::Record record;
+  const std::string id = Shown(Fetch(collection, doc_key, record).front().value);
+  const Error why =
+      index::UnindexableError(static_cast<index::Unindexable>(reason.at(0)), spec.name);
+  return {why.code(), fmt::format("{}, in _id {}", why.what(), id)};
+}
+
 std::optional<Error> FindUnindexable(const store::Snapshot& snapshot, const catalog::Job& job) {
   const store::CollectionView* collection = snapshot.FindCollection(job.collection);
   if (collection == nullptr) return std::nullopt;
@@ -84,11 +93,7 @@ std::optional<Error> FindUnindexable(const store::Snapshot& snapshot, const cata
     if (index.job != job.id) continue;
     const store::Cursor cursor = collection->ScanUnindexable(*collection->CompleteIndex(index.id));
     if (!cursor.Valid()) continue;
-    store::Record record;
-    const std::string id = Shown(Fetch(*collection, cursor.key(), record).front().value);
-    const Error why = index::UnindexableError(static_cast<index::Unindexable>(cursor.value().at(0)),
-                                              index.spec.name);
-    return Error(why.code(), fmt::format("{}, in _id {}", why.what(), id));
+    return UnindexableError(*collection, index.spec, cursor.key(), cursor.value());
   }
   return std::nullopt;
 }

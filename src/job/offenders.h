@@ -28,6 +28,10 @@ void AddOffenders(bson::Builder& out, const store::CollectionView& collection,
 Error DuplicateKeyError(const store::CollectionView& collection, const catalog::IndexSpec& spec,
                         const std::vector<Offender>& offenders);
 
+// For an entry of the index's section of unindexable documents.
+Error UnindexableError(const store::CollectionView& collection, const catalog::IndexSpec& spec,
+                       std::string_view doc_key, std::string_view reason);
+
 // An error that names the first document that one of a complete job's indexes cannot hold.
 std::optional<Error> FindUnindexable(const store::Snapshot& snapshot, const catalog::Job& job);
 

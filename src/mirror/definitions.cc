@@ -149,6 +149,20 @@ bool SameView(View a, View b) {
 
 bson::Document ToCreate(View index) { return ToCreateAs(index, /*unique=*/true, {}); }
 
+std::set<std::string> StricterIndexes(const Indexes& originals, const Indexes& copies) {
+  const auto refuses = [](View index) {
+    return IsTruthy(index["unique"]) || IsTruthy(index["prepareUnique"]);
+  };
+  std::set<std::string> names;
+  for (const View copy : copies) {
+    const auto is_alike = [&](View original) {
+      return refuses(original) && SameEntries(copy, original);
+    };
+    if (refuses(copy) && std::ranges::none_of(originals, is_alike)) names.emplace(NameOf(copy));
+  }
+  return names;
+}
+
 IndexSteps PlanIndexes(const Indexes& originals, const Indexes& copies, const IndexRules& rules) {
   // Relaxed, it would be the same as another index, so it is built only at the end.
   const auto has_twin = [&](View original) {

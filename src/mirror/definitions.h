@@ -50,6 +50,9 @@ struct IndexSteps {
   std::set<std::string> unequal;  // Those that matter, and that `only_add` keeps unequal.
 };
 
+// The names of the copy's indexes that refuse duplicates where the original's do not.
+std::set<std::string> StricterIndexes(const Indexes& originals, const Indexes& copies);
+
 // Once these steps are taken there may be more.
 IndexSteps PlanIndexes(const Indexes& originals, const Indexes& copies, const IndexRules& rules);
 

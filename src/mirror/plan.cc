@@ -173,6 +173,7 @@ void CheckShared(Link& source, Link& target, const Listing& originals, Plan& pla
     const Indexes own = ListIndexes(target, ns, Finished::kOnTheLeader);
     IndexSteps steps =
         PlanIndexes(indexes, own, {.only_add = true, .shared = target.HasMatch(ns, {})});
+    steps.unequal.merge(StricterIndexes(indexes, own));
     // An empty collection may gain unique indexes. An expiry would delete what others write there.
     std::erase_if(indexes, [](bson::View index) { return index["expireAfterSeconds"].missing(); });
     steps.unequal.merge(PlanIndexes(indexes, own, {.only_add = true, .shared = true}).unequal);

@@ -116,6 +116,15 @@ Control RequireControl(Link& target) {
   return std::move(*control);
 }
 
+bson::Document Arrivals(client::Client& set) {
+  bson::Builder ids = Command("distinct", kRecordCollection);
+  ids.Add("key", "mirror").Open("query").Open("stage").OpenArray("$in");
+  for (const Stage stage : {Stage::kAgreed, Stage::kFinished})
+    ids.Push(static_cast<int32_t>(stage));
+  const bson::Document reply = set.Run("admin", ids.Close().Close().Close().Finish());
+  return bson::Document(ToArray(bson::Field(reply, "values")));
+}
+
 std::vector<Control> LoadFinished(Link& target) {
   return FindRecords<Control>(target,
                               Command("stage", static_cast<int32_t>(Stage::kFinished)).Finish());

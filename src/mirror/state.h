@@ -81,6 +81,8 @@ std::optional<Control> LoadControl(Link& target);
 Control RequireControl(Link& target);
 // Those of all its mirrors that have finished.
 std::vector<Control> LoadFinished(Link& target);
+// Differs once another mirror to the set has passed. The client needs the right to read `admin`.
+bson::Document Arrivals(client::Client& set);
 // Makes `control` the latest in place of `last`, which has finished. False if another came first.
 bool Begin(Link& target, const std::optional<Control>& last, const Control& control);
 // Stores what `edit` makes of the record of mirror `id`, unless it returns false. It may be called

@@ -307,3 +307,13 @@ def test_create_fails_if_its_index_is_being_replaced_by_another(make_set):
     create = ("index", "create", "shop.c", "a", "--name", "n", "--unique")
     result = underway(*create, *where, check=False)
     assert result.returncode == 1 and "is being replaced" in result.stderr
+
+
+def test_a_dry_run_fails_as_the_build_would(shared_set, db):
+    """KB1916"""
+    db.c.insert_many([{"ref": 1}, {"_id": "both", "ref": 2, "a": [1, 2], "b": [3, 4]}])
+    create = ("index", "create", db.c.full_name, "ref,a,b", "--unique", "--uri", shared_set.uri)
+    for flags in (["--dry-run"], []):
+        result = underway(*create, *flags, check=False)
+        assert result.returncode == 1
+        assert "parallel arrays" in result.stderr and "both" in result.stderr

@@ -91,7 +91,8 @@ def test_a_firm_that_was_not_removed_returns_without_a_copy(mirror, make_mirror)
 @pytest.mark.parametrize("trouble", ["id", "key", "drop", "rename"])
 def test_a_move_stops_rather_than_harm_the_target(mirror, trouble):
     old, new = shops(mirror)
-    new.c.create_index("email", unique=True, sparse=True)
+    for db in (old, new):
+        db.c.create_index("email", unique=True, sparse=True)
     new.c.update_one({"_id": "2-0"}, {"$set": {"email": "a"}})
     before = contents(new)
     mirror.start().following()
@@ -113,10 +114,12 @@ def test_check_finds_what_a_shared_collection_lacks_or_has(mirror):
     old, new = shops(mirror)
     old.c.create_index("email", unique=True, sparse=True)
     new.c.create_index("at", expireAfterSeconds=60)
+    new.c.create_index("ref", unique=True, sparse=True)  # KB1917
     new.c.insert_one(dict(FIRM))
     result = mirror.command("check", *WHERE, check=False)
     assert result.returncode == 1
-    assert all(each in result.stdout for each in ("email_1", "at_1", "documents of this firm"))
+    for each in ("email_1", "at_1", "ref_1", "documents of this firm"):
+        assert each in result.stdout
 
 
 def test_only_other_firms_documents_expire_in_the_target(mirror):

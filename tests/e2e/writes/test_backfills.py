@@ -11,6 +11,7 @@ from job_tools import make_leader
 from refusals import refused
 from relay import relay, reply_to
 from statement_tools import AS_JOB, ROWS, SMALL_ATOMIC, counts, load, running, slow_one
+from write_blocks import move
 
 UNMARKED = '{"raised": {"$exists": false}}'
 RAISE = '{"$inc": {"n": 1}, "$set": {"raised": true}}'
@@ -55,6 +56,23 @@ def test_a_limit_holds_for_a_statement_that_could_be_atomic(make_set, words):
 
     collection.insert_many({"n": 0} for _ in range(50))
     assert "50 documents at once" in underway(*command, 1000).stderr
+
+
+def test_a_backfill_reaches_a_firm_that_moves_meanwhile(make_set, make_mirror, tmp_path):
+    """KB1915"""
+    first, middle, last = sets = [make_set(1, name=f"set{i}") for i in range(3)]
+    for firm, members in enumerate(sets):
+        members.client.shop.c.insert_many({"firm": firm} for _ in range(1000 if firm == 1 else 1))
+    (tmp_path / "sets").write_text("\n".join(each.uri for each in sets))
+    flags = ("--sets", tmp_path / "sets", "--parallel", 1, "--docs-per-second", 1)
+    where = ("--where", '{"firm": 2}')
+    with ThreadPoolExecutor() as pool:
+        backfill = pool.submit(underway, "fleet", "update", "shop.c", UNMARKED, RAISE, *flags)
+        job = wait_until(lambda: running(middle.leader()), "the second set's job")
+        move(make_mirror, last, first, *where).command("remove", *where)
+        middle.client.admin.command("controlJob", job["id"], action="limit", docsPerSecond=0)
+        assert "runs there again" in backfill.result().stderr
+    assert counts(first.client.shop.c) == {1: 2}
 
 
 def test_a_transaction_refuses_a_limit(db):
