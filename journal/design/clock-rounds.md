@@ -42,6 +42,7 @@ went on beside a slow clock only by trusting dead members. KB1822 is in the stam
 Throughput with many clients was not measured.
 
 **During the upgrade** a date cannot wait for answers that members of 0.6.1 never give. Until a majority can answer, it is the later of the member's own clock and the gossiped median, and nothing expires.
+A model-run check found two faults of that spell (KB1960). With two of three upgraded and one of them hung, each date waited 3 s for a guess, and now waits 1 s. And one fast upgraded clock made the other's dates late, so the guess now also decides between answers that disagree.
 
 **The simulator** passed 30,000 seeds. To see that it can fail, five errors were planted, and each ran 500 seeds.
 

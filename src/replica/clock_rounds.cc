@@ -56,7 +56,7 @@ std::optional<ClockRounds::Result> ClockRounds::TakeResult(LocalTime now) {
   }
   const size_t majority = voters_.size() / 2 + 1;
   if (readings.size() < majority) {
-    if (ticks_ < round.asked_at + kGiveUpTicks) return std::nullopt;
+    if (ticks_ < round.asked_at + give_up_ticks_) return std::nullopt;
     return Close(std::nullopt);
   }
   std::ranges::sort(readings);

@@ -42,6 +42,9 @@ class ClockRounds {
   void SetVoters(std::vector<MemberId> voters) { voters_ = std::move(voters); }
   const std::vector<MemberId>& voters() const { return voters_; }
 
+  // In place of kGiveUpTicks.
+  void set_give_up_ticks(uint32_t ticks) { give_up_ticks_ = ticks; }
+
   // Requests that share a round share a ticket.
   uint64_t Request();
   // The id to send to the other voters now, if any. Call it again after each result.
@@ -69,6 +72,7 @@ class ClockRounds {
   std::vector<MemberId> voters_;
   std::map<MemberId, uint64_t> heard_at_;  // In ticks.
   std::deque<Round> rounds_;               // With consecutive tickets.
+  uint32_t give_up_ticks_ = kGiveUpTicks;
   uint64_t open_ticket_ = 1;
   bool wanted_ = false;
   uint64_t ticks_ = 0;

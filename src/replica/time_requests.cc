@@ -31,10 +31,20 @@ bool TimeRequests::Add(TimeDone done) {
   return true;
 }
 
-// Too late a date deletes nothing.
+// The later, since a TTL index would delete a document with too early a date.
 SetTime TimeRequests::Guess() const {
   const LocalTime now = LocalTime::Now();
   return {std::nullopt, std::max(now.wall_ms, estimate_.MedianMillis(now)), now};
+}
+
+// If the answers disagree, the members that cannot answer might have outvoted the wrong clock.
+SetTime TimeRequests::WithGuess(const std::optional<SetTime>& answer) const {
+  SetTime time = Guess();
+  if (!answer || !answer->reached_ms) return time;
+  if (answer->latest_ms - *answer->reached_ms <= kClockToleranceMs) return *answer;
+  time.reached_ms = answer->reached_ms;
+  time.latest_ms = std::clamp(time.latest_ms, *answer->reached_ms, answer->latest_ms);
+  return time;
 }
 
 void TimeRequests::SetMembers(const std::vector<MemberStatus>& members, int set_version) {
@@ -46,6 +56,7 @@ void TimeRequests::SetMembers(const std::vector<MemberStatus>& members, int set_
     if (member.reachable && member.set_version >= kSetVersion9) answering_.push_back(member.id);
   }
   upgrading_ = set_version < kSetVersion9;
+  rounds_.set_give_up_ticks(upgrading_ ? ClockRounds::kPatienceTicks : ClockRounds::kGiveUpTicks);
   if (voters == std::vector{self_}) {
     way_ = Way::kAlone;
   } else {
@@ -78,7 +89,7 @@ void TimeRequests::Advance() {
     std::optional<ClockRounds::Result> result = rounds_.TakeResult(LocalTime::Now());
     if (!result) return;
     rounds.Add();
-    if (!result->time && upgrading_) result->time = Guess();
+    if (upgrading_) result->time = WithGuess(result->time);
     for (; !waiting_.empty() && waiting_.front().ticket <= result->ticket; waiting_.pop_front()) {
       for (const TimeDone& done : waiting_.front().requests) done(result->time);
     }

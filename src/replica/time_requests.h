@@ -1,7 +1,8 @@
 // Requests for the time, from arrival until a round of the voters' clocks settles them.
 //
-// A member of 0.6.1 skips the questions. So before set version 9, while no majority can answer, a
-// date is the later of this member's clock and the estimate, and no time counts as reached.
+// A member of 0.6.1 skips the questions. So before set version 9, unless a majority answers soon
+// and agrees, a date is the later of this member's clock and the estimate. A time counts as reached
+// only by answers.
 //
 // Add is for any thread. The rest belong to the consensus thread.
 #pragma once
@@ -44,6 +45,7 @@ class TimeRequests {
   };
 
   SetTime Guess() const;
+  SetTime WithGuess(const std::optional<SetTime>& answer) const;
   void SendQuestion();
 
   const MemberId self_;
