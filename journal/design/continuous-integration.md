@@ -38,7 +38,7 @@ pytest-xdist hands out equal slices, so a list that is merely sorted by length w
 At 0.6.1 a warm run took 39 minutes, since one chain set its length: the unit tests, the end-to-end tests on three builds in turn, and the timed tests.
 
 The fear that kept two fifths of the cores idle was tried. The 2,253 end-to-end tests of the release build, the timed ones included, ran with 40 workers beside compilers, at a load average of up to 187 on 32 cores.
-The only 14 failures came from the new store version. They used about 80 minutes of processor time, and a worker used a third of a core. So the release and ASan tests now start together, `make test` runs its two halves side by side, and the TSan tests follow the release build's.
+The only 14 failures came from the new store version. They used about 85 minutes of processor time, and a worker used a third of a core. So the release and ASan tests now start together, `make test` runs its two halves side by side, and the TSan tests follow the release build's.
 
 | Tried | Result |
 |---|---|
