@@ -116,6 +116,9 @@ static long Call(long number, const long* with) {
                                                   with[4], with[5]);
 }
 
+// A member's sentinel shares its memory, and must not be the one to call dlsym.
+__attribute__((constructor)) static void FindSyscall(void) { Call(SYS_getpid, (long[6]){0}); }
+
 struct LateRead {
   long context;
   struct iocb read;
