@@ -91,7 +91,7 @@ The lists below say what each design note decided.
 
 ## Keeping jobs out of requests' way
 
-- [One queue for the disk, and one for the cores](design/one-scheduler.md): One function turns backlogs into shares, and a limit that was only inferred is tested by lifting it.
+- [One queue for the disk](design/one-scheduler.md): Shares follow backlogs, and a limit that was only inferred is tested by lifting it. The same rule starved builds of cores.
 - [Pacing a job](design/job-pacing.md): One scheduler shares the cores and the disk between requests, upkeep and jobs.
 - [Placing threads, and floors](design/placement-and-floors.md): Network threads are pinned where a member owns its cores, and idle work makes up its arrears.
 - [Ending a build](design/drain-and-verdict.md): A large side buffer is merged into tables, and the verdict sweeps an index that has changed throughout.

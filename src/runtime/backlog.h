@@ -1,4 +1,4 @@
-// The one rule that ranks background work, for the cores and for the disk alike.
+// The one rule that ranks background work on the disk.
 //
 // Somebody waits for a job or a copy, and nobody for a flush or a compaction, until those fall so
 // far behind that writes must be slowed. So their shares start far below a job's, and grow with
@@ -14,9 +14,6 @@ namespace underway::runtime {
 
 // 0 if nothing is late, and 1 when writes are about to be slowed.
 struct Backlogs {
-  // Then no upkeep should be put off.
-  bool IsHigh() const { return flushes >= 0.5 || compactions >= 0.5; }
-
   double flushes = 0;
   double compactions = 0;
   bool flush_is_awaited = false;  // As by a job, which lends it its share.
@@ -31,10 +28,5 @@ struct Share {
 };
 
 ByPriority<Share> SharesFor(const Backlogs& backlogs);
-
-// Whether that work comes before jobs.
-inline bool IsPressing(const ByPriority<Share>& shares, Priority priority) {
-  return shares[priority].weight > shares[Priority::kJob].weight;
-}
 
 }  // namespace underway::runtime

@@ -25,7 +25,6 @@ void Policy::SetCeilings(const Machine& machine) {
 
 void Policy::SetBacklogs(Clock::time_point now, const Backlogs& backlogs) {
   const ByPriority<Share> shares = SharesFor(backlogs);
-  cores_.SetShares(shares);
   for (DiskQueue& queue : disk_) queue.SetShares(now, shares);
 }
 
@@ -51,9 +50,9 @@ void Policy::ObserveWaits(const Waits& waits, Seconds elapsed) {
                    kOperationsPerSync * syncs});
 }
 
-Deadline Policy::ChargeCore(Priority priority, Clock::time_point now, Seconds used) {
-  job_ran_ = job_ran_ || priority == Priority::kJob;
-  return cores_.Charge(priority, now, used);
+Deadline Policy::ChargeCore(Rank rank, Clock::time_point now, Seconds used) {
+  job_ran_ = job_ran_ || rank == Rank::kJob;
+  return cores_.Charge(rank, now, used);
 }
 
 DiskQueue::Place Policy::ChargeDisk(Priority priority, Direction direction, Clock::time_point now,

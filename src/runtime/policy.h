@@ -1,12 +1,12 @@
-// Decides when background work may go on. One rule turns backlogs into shares (backlog.h), and a
-// queue for the cores and one for each direction of the disk divide what requests leave by those.
+// Decides when background work may go on. A budget divides the cores that requests leave, and a
+// queue for each direction of the disk divides that by shares which follow backlogs (backlog.h).
 //
 // No clock, thread or I/O, so tests run it against a simulated machine. Not thread-safe.
 #pragma once
 
 #include <array>
 
-#include "runtime/core_queue.h"
+#include "runtime/core_budget.h"
 #include "runtime/disk_queue.h"
 #include "runtime/queue_time.h"
 #include "runtime/sync_budget.h"
@@ -29,12 +29,12 @@ class Policy {
   void ObserveWaits(const Waits& waits, Seconds elapsed);
 
   // Returns when the thread may go on.
-  Deadline ChargeCore(Priority priority, Clock::time_point now, Seconds used);
+  Deadline ChargeCore(Rank rank, Clock::time_point now, Seconds used);
   // The thread may go on once that is due in the disk's queue.
   DiskQueue::Place ChargeDisk(Priority priority, Direction direction, Clock::time_point now,
                               DiskUse use, Clock::duration waited);
 
-  CoreQueue& cores() { return cores_; }
+  CoreBudget& cores() { return cores_; }
   DiskQueue& disk(Direction direction) { return disk_[direction]; }
   // Of jobs. kUnlimited while no request uses the disk.
   double disk_rate(Direction direction) const;
@@ -42,7 +42,7 @@ class Policy {
  private:
   bool DiskIsShared() const;
 
-  CoreQueue cores_;
+  CoreBudget cores_;
   std::array<DiskQueue, 2> disk_;
   SyncBudget sync_;
   QueueTime socket_;

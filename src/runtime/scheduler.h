@@ -11,6 +11,7 @@
 #include <mutex>
 
 #include "runtime/backlog.h"
+#include "runtime/head_start.h"
 #include "runtime/machine.h"
 #include "runtime/waits.h"
 #include "runtime/weighted_queue.h"
@@ -34,8 +35,13 @@ class Scheduler {
 
   // See Backlogs. They take no lock, so apply may call them.
   void SetFlushBacklog(double backlog, bool awaited);
-  void SetCompactionBacklog(double backlog) { compactions_ = backlog; }
+  void SetCompactionBacklog(double backlog);
   Backlogs backlogs() const { return {flushes_, compactions_, flush_is_awaited_}; }
+  // For some seconds after a backlog was high, upkeep comes first on the cores.
+  bool hurried(Priority priority) const;
+  // For a build that should end within seconds. It lasts no longer than the result, which must not
+  // outlive the scheduler.
+  [[nodiscard]] std::shared_ptr<void> GiveHeadStart();
 
   // This member keeps its cores busy, and nothing else does. See placement.h.
   void SetOwnsBusyCores(bool owns) { owns_busy_cores_ = owns; }
@@ -65,6 +71,7 @@ class Scheduler {
   Turn ChargeDisk(Priority priority, Direction direction, DiskUse use, Clock::duration waited);
   Deadline Due(Direction direction, WeightedQueue::Ticket ticket);
   void Observe(Clock::time_point now);
+  void Hurry(std::atomic<Deadline>& until, double backlog);
   void Divide(Clock::time_point now);
 
   const std::function<Machine()> read_machine_;
@@ -73,7 +80,9 @@ class Scheduler {
   std::atomic<double> flushes_ = 0;
   std::atomic<double> compactions_ = 0;
   std::atomic<bool> flush_is_awaited_ = false;
-  std::atomic<bool> flush_is_pressing_ = false;
+  std::atomic<Deadline> flushes_behind_until_;
+  std::atomic<Deadline> compactions_behind_until_;
+  std::atomic<Deadline> near_stall_until_;  // Then no upkeep waits for a head start to end.
   std::atomic<bool> owns_busy_cores_ = false;
   std::array<std::atomic<double>, 2> disk_rates_ = {kUnlimited, kUnlimited};
   std::array<std::atomic<size_t>, 2> transfer_bytes_ = {kTransferBytes, kTransferBytes};
@@ -84,6 +93,7 @@ class Scheduler {
   const std::unique_ptr<IdleClass> idle_class_;
 
   std::mutex mutex_;  // Guards the rest. Its holder may be in the idle class.
+  HeadStart head_start_;
   Machine latest_machine_ = machine_;
   const std::unique_ptr<Policy> policy_;
   Clock::time_point use_read_at_ = Clock::now();

@@ -109,7 +109,7 @@ void Task::EndSlice(Clock::time_point now) {
   if (until > now) {
     SleepUntil(until, Activity::kHeldForCores);
   } else if (!repaying &&
-             (lifts_ || priority_ != Priority::kFlush || !scheduler_.flush_is_pressing_)) {
+             (lifts_ || priority_ != Priority::kFlush || !scheduler_.hurried(priority_))) {
     sched_yield();
   }
   const Clock::time_point back = Clock::now();

@@ -33,7 +33,7 @@ class CorePolicyTest : public testing::Test {
       for (int i = 0; i < std::ssize(ready); ++i) {
         if (ready[i] >= now_) continue;
         const bool upkeep = i < upkeep_threads;
-        ready[i] = policy_.ChargeCore(upkeep ? upkeep_ : Priority::kJob, now_, kSlice);
+        ready[i] = policy_.ChargeCore(upkeep ? upkeep_ : Rank::kJob, now_, kSlice);
         (upkeep ? use.upkeep : use.jobs) += 1 / slices;
         used_ += kSlice;
       }
@@ -55,7 +55,7 @@ class CorePolicyTest : public testing::Test {
   Policy policy_{{.cores = 4}};
   double requests_ = 0;  // In cores.
   Clock::duration tail_ = 1ms;
-  Priority upkeep_ = Priority::kUpkeep;
+  Rank upkeep_ = Rank::kUpkeep;
   Waits waits_;
   Deadline now_{1h};
   Seconds used_{};
@@ -71,73 +71,68 @@ TEST_F(CorePolicyTest, AJobGetsWhatRequestsLeave) {
   }
 }
 
-TEST_F(CorePolicyTest, UpkeepComesBeforeJobsOnlyAsItFallsBehind) {
+TEST_F(CorePolicyTest, OnlyUrgentUpkeepComesBeforeJobs) {
   requests_ = 2;
-  for (upkeep_ = Priority::kFlush;; upkeep_ = Priority::kUpkeep) {
-    double earlier = 0;
-    for (const auto& [backlog, upkeep] : {std::pair(0.0, 0.125), {0.4, 0.85}, {1.0, 1.7}}) {
-      policy_.SetBacklogs(now_, {.flushes = backlog, .compactions = backlog});
-      Run(2s, 2, 4);
-      const Use use = Run(5s, 2, 4);
-      EXPECT_NEAR(use.upkeep, upkeep, 0.05);
-      EXPECT_GT(use.upkeep, std::exchange(earlier, use.upkeep));
-      EXPECT_GT(use.jobs, 0.24);
-      EXPECT_NEAR(use.upkeep + use.jobs, 2, 0.16);
-    }
-    if (upkeep_ == Priority::kUpkeep) break;
+  Run(2s, 1, 4);
+  EXPECT_NEAR(Run(5s, 1, 4).upkeep, 0.25, 0.02);
+  upkeep_ = Rank::kUrgentUpkeep;
+  const Use use = Run(5s, 1, 4);
+  EXPECT_GT(use.upkeep, 0.95);
+  EXPECT_NEAR(use.jobs, 1, 0.1);
+}
+
+TEST_F(CorePolicyTest, AFlushSlowsDownAsRequestsGrow) {
+  upkeep_ = Rank::kFlush;
+  for (const auto& [requests, flush] : {std::pair(0.5, 1.0), {1.6, 0.8}, {3.0, 0.5}}) {
+    requests_ = requests;
+    Run(2s, 1, 4);
+    const Use use = Run(5s, 1, 4);
+    EXPECT_NEAR(use.upkeep, flush, 0.05);
+    EXPECT_NEAR(use.jobs, 4 - requests - flush, 0.1);
   }
 }
 
-TEST_F(CorePolicyTest, UpkeepThatIsOnTimeTakesWhatIsLeftButForHeadroom) {
-  requests_ = 2;
-  Run(1s, 4, 0);
-  EXPECT_NEAR(Run(5s, 4, 0).upkeep, 1.7, 0.05);
-  requests_ = 0;
-  Run(1s, 4, 1);
-  const Use use = Run(5s, 4, 1);
-  EXPECT_GT(use.jobs, 0.99);
-  EXPECT_GT(use.upkeep, 1.9);
+TEST_F(CorePolicyTest, AShortJobComesBeforeAFlushButASeriesOfThemDoesNot) {
+  upkeep_ = Rank::kFlush;
+  requests_ = 3;
+  Run(1s, 1, 0);
+  EXPECT_GT(Run(1s, 1, 4).jobs, 0.85);
+  for (int i = 0; i < 3; ++i) {
+    Run(200ms, 1, 0);
+    Run(1s, 1, 4);
+  }
+  EXPECT_NEAR(Run(1s, 1, 4).upkeep, 0.5, 0.05);
+  Run(6s, 1, 0);
+  EXPECT_GT(Run(1s, 1, 4).jobs, 0.85);
+}
+
+TEST_F(CorePolicyTest, AJobComesBeforeAFlushForAllOfItsHeadStart) {
+  upkeep_ = Rank::kFlush;
+  requests_ = 3;
+  policy_.cores().SetHeadStart(true);
+  Run(5s, 1, 4);
+  EXPECT_GT(Run(1s, 1, 4).jobs, 0.85);
+  policy_.cores().SetHeadStart(false);
+  EXPECT_NEAR(Run(1s, 1, 4).upkeep, 0.5, 0.05);
 }
 
 TEST_F(CorePolicyTest, AFlushGetsTheShareOfAJobThatWaits) {
-  upkeep_ = Priority::kFlush;
+  upkeep_ = Rank::kFlush;
   requests_ = 2.5;
-  Run(1s, 1, 4);
-  EXPECT_GT(Run(1s, 1, 4).jobs, 1.3);
-  policy_.SetBacklogs(now_, {.flush_is_awaited = true});
-  EXPECT_GT(Run(3s, 1, 4).upkeep, 0.55);
+  Run(3s, 1, 4);
   EXPECT_GT(Run(3s, 1, 0).upkeep, 0.9);
+  Run(4s, 1, 0);
+  EXPECT_NEAR(Run(3s, 1, 0).upkeep, 0.5, 0.05);
 }
 
 TEST_F(CorePolicyTest, OnFullCoresBothKeepTheirFloors) {
   requests_ = 4;
   Run(2s, 2, 4);
   const Use use = Run(5s, 2, 4);
-  EXPECT_NEAR(use.upkeep, 0.125, 0.02);
+  EXPECT_NEAR(use.upkeep, 0.25, 0.02);
   EXPECT_NEAR(use.jobs, 0.25, 0.02);
-  policy_.SetBacklogs(now_, {.compactions = 1});
+  upkeep_ = Rank::kUrgentUpkeep;
   EXPECT_NEAR(Run(5s, 2, 4).upkeep, 4.0 / 3, 0.02);
-}
-
-// A memtable fills in 4 s, and takes a core for 2 s to flush.
-TEST_F(CorePolicyTest, AShortJobRunsAlmostAloneAndALongOneNeverSlowsWrites) {
-  upkeep_ = Priority::kFlush;
-  for (const double requests : {2.5, 3.2, 4.0}) {
-    requests_ = requests;
-    double memtables = 1;  // With the part of one that is filling.
-    double flushed = 0;
-    double first_second = 0;
-    for (int step = 0; step < 600; ++step) {
-      policy_.SetBacklogs(now_, {.flushes = std::max(memtables - 1, 0.0) / 2});
-      const Use use = Run(100ms, memtables >= 1 ? 1 : 0, 4);
-      if (step >= 2 && step < 12) first_second += use.jobs / 10;
-      memtables += 0.1 / 4;
-      flushed += use.upkeep * 0.1 / 2;
-      if (flushed >= 1) --flushed, --memtables;
-      ASSERT_LT(memtables, 3) << requests;
-    }
-    EXPECT_GT(first_second, 0.8 * (4 - requests)) << requests;
-  }
 }
 
 TEST_F(CorePolicyTest, AJobThatOtherProcessesStarveTakesOnlyItsFloor) {
@@ -146,12 +141,12 @@ TEST_F(CorePolicyTest, AJobThatOtherProcessesStarveTakesOnlyItsFloor) {
   constexpr int kLooks = 1000;
   for (int look = 0; look < kLooks; ++look) {  // In the idle class it gets nothing.
     const double got = Run(20ms, 0, arrears.due() ? 1 : 0).jobs;
-    arrears.Observe(20ms, got / policy_.cores().floor(Priority::kJob));
-    policy_.cores().SetRepaying(Priority::kJob, arrears.due());
+    arrears.Observe(20ms, got / policy_.cores().floor(Rank::kJob));
+    policy_.cores().SetRepaying(Rank::kJob, arrears.due());
     jobs += got / kLooks;
   }
   EXPECT_NEAR(jobs, 0.25, 0.02);
-  policy_.cores().SetRepaying(Priority::kJob, false);
+  policy_.cores().SetRepaying(Rank::kJob, false);
   Run(3s, 0, 4);
   EXPECT_GT(Run(5s, 0, 4).jobs, 3.9);
 }

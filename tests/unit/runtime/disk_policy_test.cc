@@ -119,7 +119,6 @@ class Simulation {
         const Deadline now(Span(now_));
         bytes_[priority] += size;
         waits_.capped_bytes[kWrite] += std::llround(size);
-        policy_.ChargeCore(priority, now, {});
         Await(policy_.ChargeDisk(priority, kWrite, now, {size, 1}, Span(now_ - time)).ticket, end);
       });
     });
