@@ -14,6 +14,8 @@
 #include <functional>
 #include <thread>
 
+#include "base/types.h"
+
 namespace underway::engine {
 
 class Postponer {
@@ -23,7 +25,11 @@ class Postponer {
   void BeginJob() {
     if (jobs_++ == 0) bytes_left_ = static_cast<int64_t>(kMemtables * flush_bytes_);
   }
-  void EndJob() { --jobs_; }
+  void EndJob() {
+    ended_at_ = Clock::now();
+    --jobs_;
+  }
+  Clock::time_point ended_at() const { return ended_at_; }  // Of the last job.
   bool has_jobs() const { return jobs_ > 0; }
   void Flushing(uint64_t bytes) { bytes_left_ -= static_cast<int64_t>(bytes); }
 
@@ -55,6 +61,7 @@ class Postponer {
 
   const uint64_t flush_bytes_;
   std::atomic<int> jobs_ = 0;
+  std::atomic<Clock::time_point> ended_at_{Clock::time_point::min()};
   std::atomic<int> waivers_ = 0;
   std::atomic<int> waiting_ = 0;
   std::atomic<int64_t> bytes_left_ = 0;

@@ -121,6 +121,38 @@ class TableLookup::Opened {
     return Outcome::kAbsent;
   }
 
+  bool LoadFilterAndIndex(const GoOn& go_on) {
+    const auto load = [&](Partitions& parts) {
+      HeldBlock held;
+      for (size_t number = 0; number < parts.size(); ++number) {
+        const auto contents = Contents(parts[number], held);
+        if (!contents || !go_on(contents->size())) return false;
+      }
+      return true;
+    };
+    return (!filter_ || load(*filter_)) && load(index_);
+  }
+
+  bool LoadData(const GoOn& go_on) {
+    HeldBlock held;
+    for (size_t number = 0; number < index_.size(); ++number) {
+      const auto contents = Contents(index_[number], held);
+      if (!contents) return false;
+      for (Block index(*contents); !index.done();) {
+        const Handle handle = index.NextHandle();
+        const TableMemory::Key key{table_.id_, handle.offset};
+        HeldBlock data = table_.memory_.Find(key);
+        if (!data) {
+          data = Read(handle, /*worth_caching=*/false);
+          if (!data) return false;
+          table_.memory_.Add(key, data);
+        }
+        if (!go_on(data.view().size())) return false;
+      }
+    }
+    return true;
+  }
+
  private:
   sst::Input input() const { return {*file_, table_.path_, table_.size_}; }
 
@@ -235,6 +267,13 @@ TableLookup::Opened* TableLookup::Open(std::unique_ptr<Opened>& own) {
 void TableLookup::Prepare() {
   std::unique_ptr<Opened> own;
   Open(own);
+}
+
+bool TableLookup::Preload(Blocks blocks, const GoOn& go_on) {
+  std::unique_ptr<Opened> own;
+  Opened* opened = Open(own);
+  if (opened == nullptr) return false;
+  return blocks == Blocks::kData ? opened->LoadData(go_on) : opened->LoadFilterAndIndex(go_on);
 }
 
 Outcome TableLookup::Find(Sought& sought, rocksdb::PinnableSlice& value) {

@@ -6,6 +6,7 @@
 #include <rocksdb/file_system.h>
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -40,6 +41,12 @@ class TableLookup {
   // Spares the first lookup the opening of the file, which a network thread may not do.
   void Prepare();
   Outcome Find(Sought& sought, rocksdb::PinnableSlice& value);
+
+  // Told the size of each block that was loaded. False ends the loading.
+  using GoOn = std::function<bool(size_t)>;
+  enum class Blocks : uint8_t { kFilterAndIndex, kData };
+  // Brings those into memory ahead of any lookup. False if it was ended.
+  bool Preload(Blocks blocks, const GoOn& go_on);
 
  private:
   class Opened;

@@ -7,6 +7,7 @@ namespace underway::store {
 namespace {
 
 constexpr size_t kBucketsPerPart = 16;
+constexpr uint64_t kUnpackedPerStored = 2;  // Of ids.
 
 }  // namespace
 
@@ -20,6 +21,25 @@ Warmer::Warmer(std::shared_ptr<const Snapshot> snapshot, const CollectionView& c
   bucket_ = cache.bucket_count() * share / shares;
   end_bucket_ = cache.bucket_count() * (share + 1) / shares;
   room_for_ids_ = cache.Count({}) < cache.most_items() / 2;
+}
+
+void Warmer::LoadTables(const std::function<bool()>& go_on) {
+  using Blocks = engine::TableLookup::Blocks;
+  const Database& database = *snapshot_->database_;
+  auto room = static_cast<int64_t>(database.block_cache_bytes() / 2);
+  const auto load = [&](Prefix target, Blocks blocks) {
+    return database.lookup(target.family).Preload(PrefixBytes(target), blocks, [&](size_t bytes) {
+      room -= static_cast<int64_t>(bytes);
+      return room > 0 && go_on();
+    });
+  };
+  const Copy& next = *collection_.layout().next;
+  if (!load(next.documents().prefix, Blocks::kFilterAndIndex) || next.format.version != 2) return;
+  const Prefix ids = next.targets[1].prefix;
+  if (load(ids, Blocks::kFilterAndIndex) &&
+      std::cmp_less(kUnpackedPerStored * snapshot_->StoredBytes(ids), room)) {
+    load(ids, Blocks::kData);
+  }
 }
 
 bool Warmer::CopyHot(bool read_blocks) {

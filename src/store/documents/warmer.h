@@ -22,6 +22,11 @@ class Warmer {
   Warmer(std::shared_ptr<const Snapshot> snapshot, const CollectionView& collection, size_t share,
          size_t shares);
 
+  // For before the switch: loads what every lookup in the next copy needs, into at most half of the
+  // cache of blocks. That is the filters and indexes of its tables, and then its ids if all fit.
+  // It ends early if `go_on` says so, which is asked after each block.
+  void LoadTables(const std::function<bool()>& go_on);
+
   // Each takes the next part of the cache, and returns whether there is more.
 
   // For before the switch: copies the documents that were read lately. With `read_blocks`, it also

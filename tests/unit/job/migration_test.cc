@@ -1,4 +1,6 @@
 // Migrations beside builds, and the comparison before a switch.
+#include <fstream>
+
 #include "unit/job/fixture.h"
 
 namespace underway::job {
@@ -262,6 +264,35 @@ TEST_P(MigrationTest, DocumentsThatWereCachedAreCachedAfterTheSwitch) {
   Finish();
   // A twentieth of their bytes, of which RocksDB would return all to a cold cache.
   EXPECT_LT(BytesFromTablesToReadAll(), model_.size() * 5);
+}
+
+int64_t ReadCallsOfThisThread() {
+  std::ifstream counts("/proc/thread-self/io");
+  int64_t count = -1;
+  for (std::string name; name != "syscr:" && counts >> name >> count;) continue;
+  return count;
+}
+
+TEST_P(MigrationTest, AfterTheSwitchNoLookupReadsAFilterOrAnId) {
+  if (ReadCallsOfThisThread() < 0) GTEST_SKIP() << "the kernel does not count reads";
+  Reopen();
+  StartMigration(To());
+  while (Advance()) continue;
+  const auto snapshot = db_->Current();
+  const store::Copy& live = snapshot->Find(kNs)->layout().live;
+  ASSERT_EQ(live.format, To());
+  const int64_t first = ReadCallsOfThisThread();
+  const int64_t before = ReadCallsOfThisThread();
+  store::Record record;
+  for (const auto& [id, bytes] : model_) {
+    const std::string key = "\3" + bson::Key(bson::View(bytes)["_id"]);
+    if (To().version == 2) {
+      ASSERT_TRUE(snapshot->Get(live.targets[1].prefix, key, record));
+    } else if (id == 2) {
+      ASSERT_FALSE(snapshot->Get(live.documents().prefix, key + "+", record));
+    }
+  }
+  EXPECT_EQ(ReadCallsOfThisThread() - before, before - first);
 }
 
 class PaddedMigrationTest : public MigrationTest {
