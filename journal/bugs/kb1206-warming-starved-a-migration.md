@@ -13,7 +13,7 @@ Whether that also caused the first run's crawl is unknown.
 
 **Cost.** If the leader dies during such a job, its successor starts with a colder cache.
 
-## Still open
+## What remained
 
 On a disk that traffic and its compactions fill, a job advances very slowly. These are all the runs of a migration at 10 MiB/s since that fix, and the two before it that were saturated.
 
@@ -27,4 +27,6 @@ On a disk that traffic and its compactions fill, a job advances very slowly. The
 
 **Cause, as far as it is measured.** The job has only a small share of a saturated disk, and compactions take most of the rest. The longer it runs, the larger its side buffer grows, which adds compactions and takes room.
 
-**Nothing more was tried.** To give the job more of such a disk is work on speed, and would take it from requests or from the compactions that keep writes going. No saturated run has been taken to its end, and there is no test.
+**Fix.** [Upkeep is held beside a job](../design/upkeep-beside-jobs.md), and a starved job gets no third pass. The last row's case now takes one member 7 to 8 minutes.
+
+**Tests.** `HoldTest`, `AHoldLeavesTheLastLevelAloneAndLevel0Low`, `AJobThatIsStarvedGetsNoThirdPass` and `TakesWhatTheLogLeavesOfAStatedCapAndSeesNoOtherCap`.
