@@ -44,7 +44,7 @@ And as much may wait as the last level holds, within a quarter of the free disk.
 On the picker's model, writes of half the data cost 2.2 rewrites each under a hold, and 3.9 without. A family that grows from nothing rewrites a byte at most 3 times in 200 flushes, and at most 6 in 4,000.
 
 **The pipeline** was once [rejected](migration-under-traffic.md#keeping-the-disk-reading), since every checkpoint would have to know of the carried buffers. Their keys simply stay among those to scan, so only the tally does.
-A crash costs one more round, so those rounds take 2.4 s.
+A crash costs one more round, so those rounds take 2.4 s. The first version missed that [two runs can share a document](../bugs/kb1962-a-carried-buffer-held-half-a-document.md). The runs below preceded that fix.
 
 ## Results
 

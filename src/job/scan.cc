@@ -138,7 +138,7 @@ class Scanner {
   Run Work() {
     bool whole = true;
     while (const std::optional<Range> piece = round_.Claim()) whole = Scan(*piece);
-    if (whole || !pipelined() || shared_.env.throttle.interrupted()) Spill();
+    if (whole || holds_rest_ || !pipelined() || shared_.env.throttle.interrupted()) Spill();
     return std::move(run_);
   }
 
@@ -174,6 +174,7 @@ class Scanner {
   void Release() {
     run_.sources.Add({std::exchange(from_, scan_->key()), Successor(scan_->key())});
     Spill();
+    holds_rest_ = true;
   }
 
  private:
@@ -227,6 +228,7 @@ class Scanner {
     const uint64_t spilled = buffered_bytes();
     const Clock::time_point began = Clock::now();
     WriteRun();
+    holds_rest_ = false;
     turn_bytes_ = TurnBytes();
     spill_bytes_ = NextSpillBytes(spill_bytes_, spilled, Clock::now() - began);
     if (!copying_) bytes_ += spilled;
@@ -276,6 +278,8 @@ class Scanner {
   uint64_t turn_bytes_ = TurnBytes(static_cast<double>(Round::WorkerNumber() + 1) /
                                    static_cast<double>(round_.workers()));
   uint64_t bytes_ = 0;
+  // The buffer has the rest of a document that counts as done, so this round must write it.
+  bool holds_rest_ = false;
   Round::Stride stride_;
   SortBuffer& buffer_;
   std::optional<RowBuffer> rows_;
@@ -406,7 +410,9 @@ void ScanRound(const Environment& env, const ScanSource& source, const SegmentFi
   round.Run(work, unwritten.runs.size());
   speed.EndRound();
   unwritten.runs = std::move(read);
-  unwritten.sources().empty() ? unwritten.runs.clear() : std::swap(unwritten.buffers, buffers);
+  const RangeSet carried = unwritten.sources();
+  for (const Range& keys : carried.ranges()) CHECK(!round.done().Overlaps(keys));
+  carried.empty() ? unwritten.runs.clear() : std::swap(unwritten.buffers, buffers);
   // The median: some workers may have had little time.
   std::ranges::sort(learned);
   if (!learned.empty()) speed.spill_bytes = learned[learned.size() / 2];

@@ -122,6 +122,29 @@ TEST_P(PipelineTest, WhatWasOnlyReadIsReadAgainAfterARestart) {
   ExpectExact(1);
 }
 
+// Buffers are so small that most end in the middle of a document's entries.
+TEST_P(PipelineTest, ARestartLosesNoEntryOfADocumentThatTwoRunsShare) {
+  options_.checkpoint_interval = std::chrono::minutes(1);
+  Build(tags_);
+  options_ = {
+      .memory_bytes = 256 << 10, .threads = 2, .checkpoint_interval = {}, .always_pipelines = true};
+  Reopen();
+  MemoryPool little(options_.memory_bytes);
+  env_.emplace(store(), options_, little, throttle_, progress_);
+  StartMigration(To());
+  for (int restarts = 0; restarts < 4; ++restarts) {
+    ASSERT_TRUE(Advance());
+    ASSERT_EQ(builder_->state().phase, Phase::kScan);
+    ASSERT_FALSE(builder_->state().runs.runs.empty());
+    builder_.reset();
+  }
+  options_ = {};
+  Reopen();
+  Finish();
+  EXPECT_EQ(Layout().live.format, To());
+  ExpectExact(1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Formats, PipelineTest, testing::Bool());
 
 TEST_P(MigrationTest, ItsSecondPassHasLessLeftThanItsFirstMerge) {
