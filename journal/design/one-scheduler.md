@@ -1,3 +1,69 @@
-# One queue for the disk, and one for the cores
+# One queue for the disk
 
-One function, `SharesFor`, turns backlogs into shares. A limit that was only inferred is on probation.
+Five members of 8 cores [throttled their own jobs](../bugs/noise-passed-for-a-cap.md) to 20-50 MB/s on disks with no cap, and one then took nine times as long as the others. The aim was one rule
+from backlogs to shares, with a queue for the disk and one for the cores. **The disk's queue stands. The cores' queue lost**, and is [a patch](../patches/cores-by-backlog.patch).
+
+## The design
+
+| Part | What it does | What it replaced |
+|---|---|---|
+| `SharesFor` | Gives jobs and copies a weight of 16, and flushes and compactions 1 to 1,024 by their backlog | Shares by the number of threads, and upkeep that passed the limit once it was behind |
+| `WeightedQueue` | All work that owes time pays at once, by weight, so nothing is unused while a thread waits | Two token buckets |
+| `DiskQueue` | Counts requests, the log and all else first, and prices a transfer by what they leave | Most of `DiskBudget` |
+| `CapFinder` | Measures a cap only while the limit is lifted | The search that grew a limit slowly, with 25 constants |
+| `Probation` | Gives an inferred limit a lease of 1, 8 and then 64 s. Each refutation doubles the evidence that the next one needs | Nothing |
+
+The cause of the false caps was that work at a limit moves the same rate through any stall. So noise confirmed a limit, and then lowered it. The limit for slow syncs was never checked
+either, and its floor of 32 MiB/s matches what the members showed.
+
+Requests and the log are counted, but never wait in the queue. Under a stated cap the count is the control group's. Otherwise it is the kernel's count of the process's reads, and the log's own
+count of its writes. So without a stated cap, unpaced writes, such as a received copy, are not seen.
+
+## In simulation
+
+The simulator is that of `tests/unit/runtime/disk_policy_test.cc`. A noisy disk has no cap, and stalls of 10 to 200 ms for 25 to 67% of the time, always or in spells: 36 kinds, with three seeds each.
+The caps are hidden and beat every 0.1 s, with twelve seeds each.
+
+| | Before | After |
+|---|--:|--:|
+| A job's speed on a noisy disk, over its speed with no limit: worst; tenth; median | 0.16; 0.32; 0.79 | **0.78; 0.90; 0.98** |
+| 32 MiB/s for 120 s: the share of the cap; syncs over 3 ms | 0.90; 0.30% | 0.88; 0.45% |
+| 64 MiB/s for 45 s, in bursts | 0.89; 0.58% | 0.91; 0.87% |
+| 600 operations a second for 120 s | 0.89; 0.64% | 0.89; 0.83% |
+| 4 MiB/s for 120 s | 0.87; 1.07% | 0.84; 1.23% |
+
+**The price is about half as many stalls again under a real cap that is hidden**, since each test meets the cap twice. With some seeds over 1% of syncs are slow, in the old design as in the new.
+These figures are from before the last change, which takes a unit for known only if the size of transfers has doubled or halved.
+
+## On a member
+
+One member migrated 600,000 invoices on a loop device, under 600 operations a second, on a busy machine. Each cell is one run. The noise was a hidden cap of 1 MiB/s that came and went
+every few tens of milliseconds, in spells of 1 to 3 s. Release 0.6.1 also lacks other changes, so its seconds compare only roughly.
+
+| Disk | 0.6.1: s; read and write p99, ms | With the queue |
+|---|---|---|
+| Noisy, with no cap | 38; 110 and 137 | 25; 107 and 133 |
+| 48 MiB/s, hidden | 34; 5 and 16 | 27 to 29; **8-33 and 42-48**, in three runs while the finder was being mended |
+| 48 MiB/s, stated | Not run | 29; 3.8 and 7.4, against a normal of 4.2 and 7.2 |
+
+So a job of half a minute on a hidden cap is worse for requests. It finds the cap and tests it twice in each direction, and p99 allows only 0.3 s of stalls. On five machines with 50 million invoices
+and noisy hosts, builds were held by limits for under 3% of their time.
+
+## What failed on the way
+
+- **A stall at the test's start as proof.** On paper, noise gives one within a tenth of a second. A test now measures a whole interval.
+- **Trusting two equal measurements.** Spells of noise repeat their rate, and a job kept a third of its speed. A cap is not confirmed while the disk was lately half as fast again.
+- **Small transfers under any low cap.** They slow the work, which then confirms the cap. They are not used while there is doubt.
+- **Forgetting a cap whose test found no work.** A real job comes in bursts, so its cap was found again every few seconds and never confirmed. The simulator had not shown that.
+- **Dispatching one waiter at a time,** on paper. A thread is away from the queue while it transfers, so one thread could never get over half.
+
+## Open
+
+- When requests' reads double at once under a stated cap, background work gives way slowly, since requests cannot show more than they are left. A compaction kept 7 of 10 MiB/s for 10 s.
+  Cutting its part while the device is at the cap and transfers stall should cure that.
+- On five machines a build's idle-class workers waited for a core 60% of the time while 1.3 to 1.6 cores were idle. That is the kernel's placement, which no share changes.
+
+## The cores
+
+With the same shares for the cores, and no sprints or head starts, every simulated test passed. But five members of 4 cores at 360,000 operations a second did not finish a series of six builds in
+170 s, in six sets of six. With the old rule five sets of six did, in about 85 s. So the old rule is back.
