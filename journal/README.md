@@ -29,6 +29,8 @@ The lists below say what each design note decided.
 - [Compacting documents](design/compaction.md): Our own picker writes a fifth less than levels, in a quarter of the tables. Piles in level 0 save a fifth more in a simulation.
 - [Small updates as overlays](design/overlays.md): Of six designs, keep the tree, and log and store only the new values. Segments would write less, but undo columns and clustering.
 - [Reading a document that is not in memory](design/cold-reads.md): Fetch it before its request runs, since unwinding and the second run cost more than the pool. Then look it up without RocksDB, in batches.
+- [Direct reads](design/direct-reads.md): A network thread starts its requests' reads together and bypasses the kernel's cache, but for a sample that keeps it full.
+- [Answering before apply](design/early-reads.md): A follower's read by `_id` waits only for the unapplied entries that could change its document.
 - [Tuning the store](design/storage-tuning.md): A cache of the latest values and a lock-free block cache won. Smaller blocks and no compression lost.
 - [The key encoding](design/key-encoding.md): A number's key is its whole part, then the double below it, then digits only if needed.
 - [Column files](design/column-files.md): Each table has a file of columns beside it, and a scan of that file gives documents cut down to the paths that it needs. Every short field has one.

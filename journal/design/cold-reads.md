@@ -89,3 +89,7 @@ An LZ4 decoder that copies fixed lengths instead of branching lost: 2.7 µs for 
 An entry's key ends in its document's key, so RocksDB's filters cannot answer for the index key alone. A prefix extractor would need each index's definition, and one that
 changed its mind would hide a duplicate. The filters are table properties instead: a table that has none is read, so a missing filter costs only time. They took the
 bytes read for each write from 8,000 to 4,900, which is what it reads with no unique index, and they are 4% of a unique build's processor time.
+
+## What came next
+
+The pool no longer fetches documents: see [direct reads](direct-reads.md).

@@ -8,6 +8,7 @@
 #include "command/access/trusted_collections.h"
 #include "command/access/users.h"
 #include "command/cursors/change_streams.h"
+#include "command/early_read.h"
 #include "command/fetch_first.h"
 #include "command/handlers/mirroring.h"
 #include "command/service.h"
@@ -119,11 +120,17 @@ void ReadOnceApplied(Call& call, uint64_t time, Deadline deadline) {
   const Position wanted = std::max(replica.PositionAt(time), call.request().at_position);
   if (applied >= wanted) return Read(call);
   if (Clock::now() >= deadline) return ReadAsLeader(call, time);
+  const EarlyRead early = JudgeEarlyRead(call, time);
+  if (early.allowed) return Read(call);
   const bool later = time >> kSecondsShift > replica.ClusterTime(applied) >> kSecondsShift;
-  replica.AwaitApplied(later ? applied + 1 : wanted, deadline,
-                       call.Await<std::optional<Error>>([=](Call& call, const auto& error) {
-                         error ? ReadAsLeader(call, time) : ReadOnceApplied(call, time, deadline);
-                       }));
+  Done again = call.Await<std::optional<Error>>([=](Call& call, const auto& error) {
+    error ? ReadAsLeader(call, time) : ReadOnceApplied(call, time, deadline);
+  });
+  if (early.known_up_to == 0) {
+    return replica.AwaitApplied(later ? applied + 1 : wanted, deadline, std::move(again));
+  }
+  const Position next = early.known_up_to + 1;
+  replica.AwaitHanded(later ? next : std::max(next, wanted), deadline, std::move(again));
 }
 
 void ReadAsFollower(Call& call) {

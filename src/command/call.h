@@ -111,6 +111,8 @@ class Call : public std::enable_shared_from_this<Call> {
   const store::CollectionView& Collection(std::string_view ns);
   Position position() const { return position_; }
   void set_position(Position position) { position_ = position; }
+  // The answer is as of this cluster time, though the snapshot may be older.
+  void set_least_time(uint64_t time) { least_time_ = time; }
 
   // Runs the command's handler here. It runs again once the blocks that it missed have been read,
   // or in a pool if it turns out long.
@@ -224,6 +226,7 @@ class Call : public std::enable_shared_from_this<Call> {
   Operation op_;
   std::shared_ptr<const store::Snapshot> snapshot_;
   Position position_ = 0;
+  uint64_t least_time_ = 0;
   bson::Builder reply_;
   replica::HandoverNotice::Hold hold_;
   std::shared_ptr<const void> work_;

@@ -214,6 +214,7 @@ void Member::Stop() {
 const Options& Member::options() const { return impl_->options; }
 store::Store& Member::store() { return *impl_->store; }
 apply::Applier& Member::applier() { return impl_->applier; }
+const apply::UnappliedWrites& Member::unapplied() { return impl_->machine.unapplied(); }
 replica::StateMachine& Member::machine() { return impl_->machine; }
 replica::Replica& Member::replica() { return impl_->replica; }
 write::Writer& Member::writer() { return impl_->writer; }

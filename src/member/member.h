@@ -26,7 +26,8 @@ class Store;
 }
 namespace underway::apply {
 class Applier;
-}
+class UnappliedWrites;
+}  // namespace underway::apply
 namespace underway::write {
 class Writer;
 }
@@ -75,6 +76,7 @@ class Member {
   const Options& options() const;
   store::Store& store();
   apply::Applier& applier();
+  const apply::UnappliedWrites& unapplied();
   replica::StateMachine& machine();
   replica::Replica& replica();
   write::Writer& writer();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "apply/applier.h"
+#include "apply/unapplied_writes.h"
 #include "member/cache_warmer.h"
 #include "replica/state_machine.h"
 #include "runtime/disk_ledger.h"
@@ -23,6 +24,7 @@ class StoreMachine final : public replica::StateMachine {
 
   // Before any checkpoint.
   void FollowSetVersion(std::function<int()> set_version) { set_version_ = std::move(set_version); }
+  const apply::UnappliedWrites& unapplied() const { return unapplied_; }
 
   Position AppliedPosition() override { return store_.Current()->position(); }
   History AppliedHistory() override { return store_.Current()->history(); }
@@ -43,6 +45,8 @@ class StoreMachine final : public replica::StateMachine {
   int LeastSetVersion() override { return store_.LeastSetVersion(); }
   void Sync() override { store_.Barrier(); }
   void OnLogSynced(Position position, bool last) override { store_.LimitFlushes(position, last); }
+  void OnCommitted(std::span<const Committed> entries) override { unapplied_.Note(entries); }
+  void OnCommittedBreak() override { unapplied_.Forget(); }
   void Apply(std::span<const Committed> entries) override {
     ApplyWhile(entries, [](uint64_t) { return true; });
   }
@@ -77,6 +81,7 @@ class StoreMachine final : public replica::StateMachine {
   const Around around_install_;
   std::function<int()> set_version_ = [] { return 0; };
   std::atomic<bool> next_to_lead_ = false;
+  apply::UnappliedWrites unapplied_;
   CacheWarmer warmer_{store_};
   std::mutex mutex_;
   uint64_t indexes_digest_ = 0;           // Of the catalog that unique_ is about.

@@ -67,6 +67,7 @@ class Driver {
   void Receive(const MemberId& from, Topic topic, const raft::Payload& body);
   void Gossip(const MemberId& to);
   void CarryOutEffects();
+  void HandToApply();
   NodeView Observe(raft::Node& node);
   void Adopt(const NodeView& now);
   void RenewNonce(uint64_t nonce);
@@ -83,6 +84,7 @@ class Driver {
   Recovery recovery_;
   const Lineage lineage_{Directory(options_.directory), recovery_.node};
   Waits waits_;
+  Waits handed_;  // Its position is one that was handed to apply, and soon the last.
   TaskThreads threads_;
   Handshake handshake_;
   Transport transport_;
@@ -110,6 +112,8 @@ class Driver {
 
   // The consensus thread's own.
   raft::Effects effects_;
+  std::vector<Committed> committed_;
+  Position last_handed_ = 0;
   NodeView view_;
   raft::StoreState store_{.equipped_at = 0};
   Position led_commit_ = 0;  // The commit position when this member was last seen leading.

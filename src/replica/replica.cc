@@ -112,6 +112,10 @@ void Replica::AwaitApplied(Position position, Deadline deadline, Done done) {
   driver_->waits_.AwaitApplied(position, deadline, std::move(done));
 }
 
+void Replica::AwaitHanded(Position position, Deadline deadline, Done done) {
+  driver_->handed_.AwaitApplied(position, deadline, std::move(done));
+}
+
 std::shared_ptr<const log::Log> Replica::log() const { return driver_->writer_.log(); }
 
 std::vector<raft::Entry> Replica::ReadHistory(Position first, size_t max_bytes) {

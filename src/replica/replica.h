@@ -101,6 +101,8 @@ class Replica {
   // Succeeds once applied() reaches `position`. Fails with kExceededTimeLimit soon after
   // `deadline`, and with kNotPrimaryOrSecondary while this member is unhealthy.
   void AwaitApplied(Position position, Deadline deadline, Done done);
+  // The same, but soon after that entry is committed, even if apply stalls.
+  void AwaitHanded(Position position, Deadline deadline, Done done);
 
   // The durable log, whose end may not be committed.
   std::shared_ptr<const log::Log> log() const;

@@ -61,6 +61,12 @@ class StateMachine {
   // `position` until a later call allows it. After the call with `last`, none will. Any thread.
   virtual void OnLogSynced(Position position, bool last) = 0;
 
+  // A follower's committed entries, before they are handed to apply. They have only their positions
+  // and payloads. It must be quick, and must not throw. The consensus thread.
+  virtual void OnCommitted(std::span<const Committed> /*entries*/) {}
+  // The next entries may not follow those: this member leads, or will install a copy. Likewise.
+  virtual void OnCommittedBreak() {}
+
   // Applies consecutive entries, and returns once readers see them all. The apply thread.
   virtual void Apply(std::span<const Committed> entries) = 0;
   // The same, but it may ask `has_room` on the way, with the bytes that are due if it knows them.

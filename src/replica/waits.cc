@@ -55,15 +55,19 @@ void Waits::Add(Wait wait) {
   wait.done(std::move(error));
 }
 
-void Waits::OnApplied(Position position) {
-  std::vector<Wait> met;
-  {
-    const std::lock_guard lock(mutex_);
-    applied_.store(position, std::memory_order_release);
-    const auto end = After(position);
-    met.assign(make_move_iterator(waits_.begin()), make_move_iterator(end));
-    waits_.erase(waits_.begin(), end);
-  }
+void Waits::OnApplied(Position position) { MoveTo(std::unique_lock(mutex_), position); }
+
+void Waits::Raise(Position position) {
+  std::unique_lock lock(mutex_);
+  if (position > applied()) MoveTo(std::move(lock), position);
+}
+
+void Waits::MoveTo(std::unique_lock<Mutex> lock, Position position) {
+  applied_.store(position, std::memory_order_release);
+  const auto end = After(position);
+  std::vector<Wait> met(make_move_iterator(waits_.begin()), make_move_iterator(end));
+  waits_.erase(waits_.begin(), end);
+  lock.unlock();
   std::map<runtime::EventLoop*, std::vector<Done>> by_loop;
   for (Wait& wait : met) by_loop[wait.loop].push_back(std::move(wait.done));
   for (auto& [loop, callbacks] : by_loop) {

@@ -26,6 +26,8 @@ class Waits {
   void AwaitCommitted(Term term, Position position, Done done);
 
   void OnApplied(Position position);
+  // The same, unless it has reached that position already.
+  void Raise(Position position);
   void BeginLeading(Term term);
   // Call it before any entry past `committed` is applied.
   void EndLeading(Position committed);
@@ -50,6 +52,7 @@ class Waits {
 
   std::deque<Wait>::iterator After(Position position);
   void Add(Wait wait);
+  void MoveTo(std::unique_lock<Mutex> lock, Position position);
   bool Lost(const Wait& wait) const;
   template <class Predicate>
   void FailIf(std::unique_lock<Mutex> lock, const Error& error, Predicate fails);
