@@ -44,7 +44,7 @@ And as much may wait as the last level holds, within a quarter of the free disk.
 On the picker's model, writes of half the data cost 2.2 rewrites each under a hold, and 3.9 without. A family that grows from nothing rewrites a byte at most 3 times in 200 flushes, and at most 6 in 4,000.
 
 **The pipeline** was once [rejected](migration-under-traffic.md#keeping-the-disk-reading), since every checkpoint would have to know of the carried buffers. Their keys simply stay among those to scan, so only the tally does.
-A crash costs one more round, so those rounds take 2.4 s. The first version missed that [two runs can share a document](../bugs/kb1962-a-carried-buffer-held-half-a-document.md). The runs below preceded that fix.
+A crash costs one more round, so those rounds take 2.4 s. The first version missed that [two runs can share a document](../bugs/kb1962-a-carried-buffer-held-half-a-document.md). The runs below preceded that fix, and updates that are stored as overlays.
 
 ## Results
 
@@ -54,14 +54,14 @@ A crash costs one more round, so those rounds take 2.4 s. The first version miss
 | With 1 and 2 | 65 | 25; 35 | 1,625; 1,403 | 342 |
 | With 1 to 8, without the pipeline | 44 | 21; 19 | 1,051; 928 | 10 |
 | With it | 45 | 19; 22 | 1,032; 885 | 22 |
-| Full, 0.6.1, in KB1206 | 9,000 | | | |
+| Full, as KB1206 recorded it. It was not run again | 9,000 | | | |
 | With 1 to 8, without the pipeline, and 20 side tables | 592 | 197; 363 | 4,793; 4,770 | 668 |
 | With the pipeline | 490 | 141; 312 | 4,122; 4,129 | 534 |
 | With 60 side tables, the [new scheduler](one-scheduler.md) and smaller blocks | 412 | 121; 272 | 3,260; 3,607 | 373 |
 | **With 9** | **470** | 127; 300 | 3,690; 4,048 | 561 |
 
 The last run met a second round of compactions, and its warm-up took 10 s. Write p99 over the worst 10 s after the switch fell from 3.5 s to 0.2 s. Requests then read 3.7 MiB/s, where they had read 5.5 and at first 10, against 2.7 in format 1.
-The two parts of change 9 were not timed apart.
+That run had an audit, which passed. The two parts of change 9 were not timed apart.
 
 | Build | 0.6.1 | Now | MiB read; written, then and now |
 |---|--:|--:|---|
@@ -92,6 +92,8 @@ The full migration takes **3.0 to 3.4 times the limit, against a target of 2.** 
 - The old warm-up sought through RocksDB's cache, but lookups have since kept their own blocks. So it warmed nothing for documents or ids.
 
 ## What was not kept
+
+The prototypes are in [one patch](../patches/job-prototypes.patch), which needs [the probe](../patches/job-probe.patch).
 
 | Option | Outcome |
 |---|---|
