@@ -71,6 +71,10 @@ a document is enough only if all elements of an array are cut down alike. Column
 | The sweeper | Overlays count as live, and hide nothing |
 | Columns | A group keeps its overlays beside its columns, unless they take over a third of its bytes. Then its table is about as quick to read. Without that, every young table of format 2 would have lost its columns |
 
+`tests/crash/overlay_test.cc` compares every document with a model, through lookups, cursors both ways, scans, checksums and a salvage. Its seeded rounds mix flushes,
+snapshots, builds, both kinds of migration, drops, copies and power cuts, and the leader's own code makes its writes. It passed at its first run. Nobody has yet planted
+faults to show what it would miss. The random log of the older crash and apply tests now has overlays too.
+
 ## Measured
 
 One member on 3 cores of a busy machine, invoices of 1 KB with two indexes, mix B at up to 20,000 writes a second. Each cell is one run. Trust the counts.
@@ -104,4 +108,5 @@ In the picker's unit model, uniform updates of 60,000 documents rewrote 4,570 by
   A salvage then loses that document. A checksum on the items of the cache of values would narrow that.
 - **Salvage** can no longer take a lost document from a later small update in the log.
 - **Followers' caches** are no longer filled by updates, and a member that migrates after its job has committed reads each updated document.
+- The bench has both mixes, through `--update-share`, but no ObjectId or random ids, and no form with ten indexes.
 - The picker sizes its middle levels by bytes, and not by weight. Documents are not yet encoded compactly, and indexes keep their levels.
