@@ -192,6 +192,22 @@ def test_each_log_that_a_force_gave_up_stays(make_set):
     assert names[1].encode() in kept and names[3].encode() in kept
 
 
+def test_a_set_of_one_begins_to_serve_as_its_leader(make_set):
+    """KB1922: it showed as a follower, and refused writes, until it had raised the set version."""
+    (member,) = make_set(1).members
+    lost = os.urandom(12).hex()
+    for name in (lost, "intact"):
+        member.client.shop.notes.insert_one({"_id": name})
+    member.kill()
+    segment = segments(member)[-1]
+    overwrite(segment, segment.read_bytes().index(lost.encode()), 1)
+    member.start()
+    await_note(member, "waiting for an operator")
+    reconfigure(member, [member], force=True)
+    wait_until(lambda: member.log().count("PRIMARY in term 4294967296"))
+    assert "SECONDARY" not in member.log()
+
+
 def test_a_force_keeps_what_a_survivor_holds_only_in_its_store(make_set):
     members = make_set(3)
     notes = members.client.shop.notes
