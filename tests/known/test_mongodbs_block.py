@@ -19,6 +19,7 @@ LIMIT = 10
 @known_bug("KB1208", "no process is left to lift MongoDB's block")
 def test_the_pause_of_mongodb_ends_at_its_limit(make_set, make_mirror):
     old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
     paused = threading.Event()
 
     def answer(request, forward):
@@ -42,6 +43,7 @@ def test_the_pause_of_mongodb_ends_at_its_limit(make_set, make_mirror):
 @known_bug("KB1091", "a late block lands on MongoDB, and stays until the next abort")
 def test_a_block_that_reaches_mongodb_late_is_void(make_set, make_mirror):
     old, new = make_set(1, kind=MongoSet), make_set(1, name="new")
+    old.client.shop.c.insert_one({})
     failed = threading.Event()
 
     def before(command):

@@ -43,7 +43,7 @@ def test_peak_compares_a_locked_set_with_a_plain_one(tmp_path):
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="the generator needs its own core")
 def test_cold_reports_the_cost_of_each_step(tmp_path):
-    ports = Ports()
+    ports = Ports(2)
     cores = len(os.sched_getaffinity(0)) - 1
     command = [sys.executable, ROOT / "tools/cold.py", "beside", "hold", "rows", "--audit"]
     command += ["--rate=300", "--documents=2000", "--seconds=1", "--warm-up=0", "--sessions=8"]
