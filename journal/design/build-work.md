@@ -23,6 +23,22 @@ These are single profiles, taken half an hour apart, so only the second and the 
 Under 12,000 writes a second, a unique build spent 0.43 of its 17.2 core-seconds on the drain and 0.20 on the verdict. Younger tables and the side buffer did
 not show in the scan or the merge. So those were left alone. What writes add is that requests keep taking the workers' cores.
 
+## What each change gained
+
+The same member and data, with the whole process's processor time for each document. Cells list every build. The machine was busy, and the versions ran
+one after another and not in turn, so a difference under 15% means nothing. `tools/build_cost.py --document-bytes 200 --unique` measures the same.
+
+| Version | Plain, ns | Bytes read; written | Unique, with `number`, ns |
+|---|---|---|---|
+| 0.6.1 | 535; 520 | 130; 15 | Not measured |
+| Columns for every short field | 348; 298; 344; 308 | 14; 19 | 482 |
+| Rows sorted as numbers | 263; 279; 282 | 15; 19 | 454; 457 |
+| A prefetch in the sort's scatter, and keys compared in the pieces that were stored | 297 | 15; 19 | 410 |
+| Planes on every disk, which was not kept | 292 | 12; 15 | 569, in a build that others starved |
+
+The fourth row's two changes did not show through the noise. In profiles the scatter fell from 43% of the sort's samples to 24%, and the comparison's share did not
+change. Deleting the pattern, described below, was not measured.
+
 ## Sorting rows as numbers
 
 A row's values were decoded, written as a key, read back to be packed into a word, and read again at a random place after the sort. The buffer took 64 bytes

@@ -188,4 +188,6 @@ Each cell gives 0.6.1 and then this design, from `columns_bench --documents 1000
 | Orders, 1 KB | `tenant`, `state`, `createdAt` | 5.5; 5.5 | 79; 80 | 9.7; 9.5 | 1,595; 1,593 | 2,375; 2,371 |
 | Events, 1 KB | `user`, `at` | 24; 24 | 50; 74 | 8.2; 6.6 | 2,081; 2,052 | 3,061; 3,018 |
 
+Flushes and compactions took this much processor time for each document of the load: 1,960 and then 2,080 ns for small invoices, 2,080 and 3,140 for payments,
+1,620 and 1,700 for readings, 15,200 and 21,700 for records, and 9,650 and 9,900 for large invoices. Each is one run.
 The machine was busy, so times are rough, and bytes are exact. Of the payments' 36 bytes, about 22 are their random keys, which every scan needs.
