@@ -67,3 +67,17 @@ and noisy hosts, builds were held by limits for under 3% of their time.
 
 With the same shares for the cores, and no sprints or head starts, every simulated test passed. But five members of 4 cores at 360,000 operations a second did not finish a series of six builds in
 170 s, in six sets of six. With the old rule five sets of six did, in about 85 s. So the old rule is back.
+
+The guess was that a high backlog of compactions starved the job. So two more curves were tried, which pass a job's weight only at a backlog of 0.8 and of 0.95. Each set ran five plain builds and a
+unique one, and was stopped after 105 s. The two commits took turns on a quiet machine, and the old rule's sets also [varied other switches](small-changes-at-peak.md).
+
+| Rule for the cores | Sets that finished | Plain builds, s | Unique builds that ended, s |
+|---|--:|---|---|
+| Ranks, sprints and head starts | **5 of 6** | 1.5 to 14 | **2.6 to 5.4** |
+| By backlog, passing a job at 0.4 | 0 of 2 | 1.9 to 23 | 28 |
+| At 0.8 | 0 of 2 | 2.6 to 3.8, and none ended in one set | 36 |
+| At 0.95 | 1 of 2 | 1.4 to 5.7 | 19 |
+
+**The guess was wrong.** The later curves did not cure it, and builds were slow at a backlog near 0 too. Averaged over 4 s, a job got at most 0.7 cores under either rule, and upkeep about as much as the job or more.
+The cause is not known. What the patch still lacks is any reserve for a job that is between two rounds, the lower rate of flushes beside busy requests, and the head start's hold on postponed compactions.
+The next step is `underway jobs explain` on one slow unique build. The simulator gives each thread whatever it is allowed, so it cannot show this: it needs a model of the kernel's idle class.

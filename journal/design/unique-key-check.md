@@ -1,6 +1,6 @@
 # The leader's check of a unique key
 
-Commit `a19ff918` made the check cheaper. **It was reverted**, because builds were slower with it in [longer runs](#the-manuals-command).
+Commit `a19ff918` made the check cheaper. It was reverted, because builds were slower with it in [longer runs](#the-manuals-command). **It is back**, since slow builds also occur without it, and it [costs no memory](small-changes-at-peak.md).
 
 ## The problem
 
