@@ -57,6 +57,7 @@ std::vector<std::string> ActivitiesIn(const client::SetJobs& members, int64_t id
     }
   }
   std::vector<std::string> names;
+  names.reserve(longest.size());
   for (const auto& [name, seconds] : longest) names.push_back(name);
   std::ranges::stable_sort(names, std::greater(), [&](const auto& name) { return longest[name]; });
   return names;
@@ -71,6 +72,7 @@ struct Effort {
 
 double Median(std::vector<Effort>& efforts, const std::function<double(Effort&)>& figure) {
   std::vector<double> values;
+  values.reserve(efforts.size());
   for (Effort& effort : efforts) values.push_back(figure(effort));
   std::ranges::sort(values);
   return values[(values.size() - 1) / 2];
