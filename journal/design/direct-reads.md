@@ -44,14 +44,26 @@ large blocks, always go through the cache.
 
 ## Measured
 
-One member of 2 cores held 3 million invoices of 1 KB under a real limit of memory (`tools/cold.py --memory-mb`). Each release loaded its own store. The machine was very busy, so
-trust the counts more than the times. Each cell is one run, and the sample was then the square of the share.
+One member of 6 cores held 4 million invoices of 1 KB, with `--cache-mb 80` and a real limit of memory (`tools/cold.py --memory-mb`), on a quiet EPYC guest. Each release loaded its own
+store, and they took three turns of 4 s. The second column is all of 0.7.0 at that time, so it has other changes too.
 
-| With 400 MB: µs; bytes read | 0.6.1 | Direct reads |
-|---|---|---|
-| Reads by `_id`, flat out | 67; 8,670 | 46; 3,270 |
-| The same at 10,000 a second | 119; 8,840 | 85; 3,320 |
-| The generator's reads, of which a fifth use an index | 74; 6,260 | 56; 2,820 |
+| | 0.6.1 | Direct reads | Target |
+|---|---|---|--:|
+| **With 420 MB.** Reads by `_id` flat out, µs | 73; 73; 69 | **50; 49; 58** | 35 |
+| Thousands a second | 78; 79; 84 | 98; 97; 85 | |
+| Bytes read for each | 9,790; 9,630; 9,860 | 3,610; 3,610; 3,610 | 3,600 |
+| The same at 30,000 a second, µs | 140; 131; 125 | **93; 96; 99** | 45 |
+| Their p99, ms | 1.12; 1.01; 0.90 | 0.53; 0.63; 0.73 | |
+| The generator's reads, of which a fifth use an index, µs | 74; 78; 66 | 39; 45; 54 | |
+| **With 1,300 MB, about a third.** The generator's reads, µs | 53; 51; 49 | 50; 47; 40 | |
+| Disk reads for each | 0.27; 0.26; 0.27 | 0.26; 0.27; 0.27 | |
+| **All in the kernel's cache.** Reads by `_id`, µs | 28; 24; 26 | 22; 20; 20 | No loss |
+
+**Both targets of time are missed.** They were set beside 52 and 90 µs for 0.6.1, which another method gave: there the tables were dropped from the cache, so the member never had to
+reclaim a page. Under a real limit 0.6.1 takes 73 and 131. The targets asked for 0.67 and 0.5 of its time, and the medians are 0.68 and 0.73.
+
+The smaller blocks and the direct reads were not timed apart, and updates were measured only on a busy machine. There, with 2 cores and a third in memory, half reads and half writes took
+91 µs against 111, in one run of each, under the first rule for the sample.
 
 ## What failed
 
