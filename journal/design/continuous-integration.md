@@ -45,6 +45,9 @@ The only 14 failures came from the new store version. They used about 85 minutes
 | Precompiling the standard, fmt and Abseil headers | Six files went from 39.9 to 37.2 s of processor time. Generating code costs more than parsing. Not kept |
 | A setting for the snapshot sessions' five minutes | Not built. The three tests that wait for it start first, and cost no time at the end |
 
+The goal of 25 minutes for a warm run is probably still missed, and no warm run was timed. Beside cold builds and the linter, `make test` took 10.5 minutes, the ASan end-to-end tests 18.5, and the unit tests under
+ASan and then TSan about 25. The timed tests follow, and take 3 to 4. That last chain now sets the length, and most of it is the crash and job suites under TSan. From cold, clang-tidy's analyzer costs up to 90 s for one file.
+
 `make test-changed` picks unit suites from ninja's graph. For end-to-end tests it has only a table of subjects, since they all run one binary.
 
 ## Tests that failed now and then

@@ -13,7 +13,7 @@ since machines differ by up to 2x.
 ## The first runs
 
 These ran `058ef561`, which has columns for small documents, rows sorted as numbers, direct reads and the new scheduler, but no overlays. Five machines of 8 cores held 50 million invoices of 200 bytes,
-in stores of 7 to 10 GB. Each member had a control group of 4.2 GiB and default settings. The round trip was at least 3 ms, and hosts withheld up to 3.9 cores from a machine. Release 0.6.1 did not run on these machines.
+in stores of 7 to 10 GB. Each member had a control group of 4.2 GiB and default settings. The round trip was at least 3 ms, and hosts withheld up to 3.9 cores from a machine. Release 0.6.1 did not run on these machines. The unique build of 38 s met a noisy leader, and was run only to watch its reads.
 
 | Offered a second | Job | Live after, s | Limit, s | Half; last, s | Job's core-seconds | Its waiting for cores; idle cores | Withheld from the last |
 |---|---|--:|--:|---|--:|---|--:|
@@ -32,9 +32,246 @@ They showed four things.
 1. **Every row came from a column file,** and a plain build read 0.5 to 1.1 GB where 0.6.1 read 6.9.
 2. **The peak was not held.** At 360,000 the set served 57,000 writes and 252,000 reads a second before the build. At 180,000 it kept up, with a write p99 of 18 ms, but the follower on the noisiest host fell behind in builds. Its generator
    cannot move reads to another member.
-3. **Members sometimes fell back to the pool of disk readers, and stayed there.** The pool then ran for up to 3.2 cores and waited for 23, and the leader took 22,000 writes a second. [Cold reads](../design/cold-reads.md) has the cause.
+3. **Members sometimes fell back to the pool of disk readers, and stayed there.** The pool then ran for up to 3.2 cores and waited for 23, and the leader took 22,000 writes a second. [Direct reads](../design/direct-reads.md) has the likely cause, KB1958.
 4. **A wrong guess about the generator.** With 512 sessions, a write latency of 17 ms already used them all, so the first run's writes waited for seconds in the generator. The default is now 2,048.
 
 ## The second question
 
 It was written before the run. With overlays, the changes to jobs and the fix of that fallback, where does the time go now, beside 0.6.1 on the same machines? And does every index validate after a killed leader and a migration?
+
+## The second runs
+
+These ran `f06689e1` on five other machines of the same kind, and then release 0.6.1 on the same five, which loaded its own data. Each is **one run**, and the order was not alternated. The flags were
+`--memory-gb 4.2 --seconds 20`, with `--writes 30000 --reads 150000` for half the peak. The first runs had the rule that shares cores by backlog, which [was taken out again](../design/one-scheduler.md), so the two differ in more than their machines.
+
+| Case | 0.6.1, same machines | `f06689e1` | Limit | Target | The last member over the median |
+|---|--:|--:|--:|--:|---|
+| Plain build at half the peak, s | 32 | **13.6** | 2.3 | 6 | 6.0 → 1.2 |
+| Unique build at half the peak, s | 83 | **23** | 4.1 | 9 | 2.5 → 1.3 |
+| Plain build with the leader killed, s | Not run | **35** | 3.6 | | 1.8 |
+| Plain build with the peak offered, s | Not run | **22**, and behind | 3.9 | 8 | 1.8 |
+| Migration at half the peak, a majority; all, s | 679; 943 on other machines | **249; 304** | 17 | 200 | 1.5 |
+
+Every target for a job's time is missed. What stands in the way, by the tables below:
+
+1. **The job waits for cores while cores are idle.** In a plain build the median member's workers got 1.3 cores, and waited for 3.9 while 1.5 stood idle. They are in the idle class. Why the kernel leaves them behind busy cores was not traced.
+2. **Each document costs 2.4 times the sorter's time:** 17 core-seconds against 7, or 27 against 10.5 if unique. Release 0.6.1 took 31 and 51. This is about the other half of the factor of six.
+3. **Requests cost too much for the peak.** With 360,000 offered, the set served 51,000 writes and 291,000 reads a second. Requests ran for 3 cores and waited for 2 to 2.5, and generators and tunnels took 1.7 to 2 of the 8.
+   A server that does nothing was not run, so the machines' own part in that is not known.
+4. **A migration moves 28 GB for a store of 7.5,** and takes 219 core-seconds. It served reads on every member, since the copies just fitted. The first build's p99 stayed within 1.1 times normal for writes and 1.8 for reads. The migration's did not.
+5. **After a kill, the leader's generator sends its writes through a tunnel** that cannot carry them, until the lead returns. So the write latencies of that build describe the rig. The pause itself was 167 ms.
+
+The migration's limit counts 5.2 ns a byte over the idle cores. The baseline's "under 130 s" was only a bound from 0.6.1's own processor time, so the two ratios cannot be compared.
+Both releases met a noisy follower at times, and 0.6.1's read p99 before any job is mostly that. The stand-in with capped disks was not run.
+
+### At half the peak
+
+| Job | index | unique | index-kill |
+| --- | --- | --- | --- |
+| Live after, s | 13.6 | 23 | 35 |
+| Limit, s | 2.3 | 4.1 | 3.6 |
+| Times the limit | 6.0 | 5.7 | 9.8 |
+| Scan: half; 90%; last, s | 6.8; 8.9; 8.9 | 11.4; 13.1; 13.1 | 12.6; 22; 22 |
+| Merge: half; 90%; last, s | 11.6; 14.6; 14.6 | 22; 28; 28 | 18.3; 34; 34 |
+| All phases: half; 90%; last, s | 13.5; 15.7; 15.7 | 23; 30; 30 | 20.0; 35; 35 |
+| The last member | A follower | A follower | A follower |
+| Median; last: job's core-seconds | 17.1; 17.8 | 27; 30 | 19.2; 19.2 |
+| Median; last: job waiting for a core | 3.9; 3.5 | 4.3; 4.8 | 4.0; 4.9 |
+| Median; last: idle cores | 1.48; 1.94 | 1.45; 1.21 | 1.10; 0.94 |
+| Median; last: withheld cores | 0.58; 0.58 | 0.36; 0.43 | 0.79; 0.55 |
+| Median; last: job's GB read | 0.50; 0.88 | 1.81; 1.81 | 0.84; 1.03 |
+| Median; last: job's GB written | 1.19; 1.10 | 2.7; 2.7 | 1.15; 1.09 |
+| Median; last: read limit, MB/s | 0.00; 74 | 0.00; 0.00 | 0.00; 0.00 |
+| Median; last: write limit, MB/s | 0.00; 0.00 | 0.00; 0.00 | 0.00; 0.00 |
+| Median; last: % of rows from columns | 100; 100 | 100; 100 | 100; 100 |
+
+| Traffic | normal | index | normal | unique | normal | index-kill | normal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 20 | 16.0 | 20 | 30 | 20 | 35 | 20 |
+| Writes; reads served, thousands a second | 30; 150 | 30; 150 | 30; 150 | 30; 150 | 30; 150 | 23; 150 | 42; 150 |
+| Write p50; p99, ms | 10.1; 46 | 11.0; 49 | 10.8; 38 | 16.1; 75 | 14.8; 78 | 5,374; 9,044 | 2,818; 6,750 |
+| Read p50; p99, ms | 0.81; 12.8 | 0.97; 23 | 1.29; 47 | 1.12; 44 | 1.23; 26 | 2.6; 307 | 2.2; 76 |
+| Longest write pause, ms | 16.6 | 18.5 | 24 | 24 | 23 | 167 | 38 |
+
+| Leader; median follower | normal | index | normal | unique | normal | index-kill | normal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Requests, cores | 2.2; 1.83 | 2.2; 1.88 | 2.2; 2.00 | 2.3; 2.0 | 2.6; 1.91 | 1.11; 2.2 | 3.1; 1.90 |
+| Replication, cores | 0.61; 0.54 | 0.60; 0.59 | 0.64; 0.65 | 0.68; 0.67 | 0.65; 0.59 | 0.56; 0.57 | 0.78; 0.80 |
+| Upkeep, cores | 0.18; 0.16 | 0.21; 0.20 | 0.20; 0.28 | 0.39; 0.38 | 0.80; 1.13 | 0.15; 0.67 | 0.47; 1.29 |
+| Job, cores | 0.00; 0.01 | 0.95; 1.06 | 0.02; 0.00 | 0.91; 0.96 | 0.00; 0.00 | 0.50; 0.57 | 0.00; 0.00 |
+| Rest of the member, cores | 0.14; 0.24 | 0.19; 0.31 | 0.13; 0.33 | 0.17; 0.29 | 0.14; 0.22 | 0.15; 0.30 | 0.14; 0.18 |
+| Other programs, cores | 1.55; 1.15 | 1.78; 1.34 | 1.42; 1.31 | 1.83; 1.41 | 1.70; 1.28 | 1.53; 1.42 | 1.72; 1.23 |
+| Withheld by the host, cores | 0.75; 0.56 | 0.19; 0.69 | 0.45; 1.14 | 0.23; 0.40 | 0.18; 0.48 | 0.48; 0.75 | 0.13; 0.85 |
+| Idle, cores | 2.4; 3.3 | 1.78; 1.68 | 2.8; 2.4 | 1.39; 1.82 | 1.88; 2.1 | 3.5; 1.23 | 1.57; 1.61 |
+| Requests waiting for a core | 1.66; 0.35 | 1.93; 1.16 | 1.46; 0.99 | 2.4; 1.24 | 2.5; 1.27 | 0.74; 1.85 | 2.4; 2.2 |
+| Job waiting for a core | 0.00; 0.02 | 3.5; 3.4 | 0.02; 0.00 | 4.0; 2.9 | 0.00; 0.00 | 1.56; 2.9 | 0.00; 0.00 |
+| Disk read, MB/s | 42; 48 | 96; 81 | 35; 50 | 112; 132 | 50; 88 | 30; 104 | 53; 86 |
+| Requests' disk reads, thousands a second | 6.2; 8.1 | 8.0; 8.6 | 7.4; 8.2 | 9.4; 9.9 | 9.1; 10.5 | 3.6; 10.2 | 11.9; 9.8 |
+| Of those, direct | 2.7; 3.5 | 3.9; 4.2 | 3.6; 4.1 | 5.2; 5.6 | 5.0; 5.9 | 1.76; 6.1 | 6.9; 5.9 |
+| Disk written, MB/s | 17.5; 17.3 | 101; 98 | 23; 21 | 136; 124 | 53; 68 | 54; 77 | 42; 78 |
+| Sent, MB/s | 15.0; 0.66 | 15.9; 0.64 | 15.9; 0.63 | 15.8; 0.64 | 15.8; 0.65 | 10.4; 0.60 | 20; 0.59 |
+| Store, GB | 6.9; 6.9 | 7.0; 7.0 | 7.7; 7.7 | 8.2; 8.1 | 8.6; 8.6 | 9.3; 9.0 | 9.4; 9.5 |
+
+34,436,890 answers were checked: 0 wrong, 0 failed, 0 never sent.
+25 of 25 audits passed.
+Index _id_ is valid on 5 members.
+Index latest is valid on 5 members.
+Index unique_due is valid on 5 members.
+Index due is valid on 5 members.
+
+### With the peak offered
+
+This run had no final audit.
+
+| Job | index |
+| --- | --- |
+| Live after, s | 22 |
+| Limit, s | 3.9 |
+| Times the limit | 5.6 |
+| Scan: half; 90%; last, s | 11.6; 17.9; 17.9 |
+| Merge: half; 90%; last, s | 19.0; 36; 36 |
+| All phases: half; 90%; last, s | 22; 40; 40 |
+| The last member | A follower |
+| Median; last: job's core-seconds | 17.1; 20 |
+| Median; last: job waiting for a core | 4.6; 4.6 |
+| Median; last: idle cores | 0.94; 0.61 |
+| Median; last: withheld cores | 0.11; 0.52 |
+| Median; last: job's GB read | 1.08; 1.14 |
+| Median; last: job's GB written | 1.11; 1.09 |
+| Median; last: read limit, MB/s | 0.00; 0.00 |
+| Median; last: write limit, MB/s | 0.00; 0.00 |
+| Median; last: % of rows from columns | 100; 100 |
+
+| Traffic | normal | index | normal |
+| --- | --- | --- | --- |
+| Seconds | 20 | 40 | 20 |
+| Writes; reads served, thousands a second | 51; 291 | 44; 284 | 46; 284 |
+| Write p50; p99, ms | 12,059; 17,302 | 23,855; 29,360 | 10,093; 20,972 |
+| Read p50; p99, ms | 3.5; 12,583 | 12.9; 23,069 | 19.7; 20,447 |
+| Longest write pause, ms | 11.6 | 17.2 | 13.4 |
+
+| Leader; median follower | normal | index | normal |
+| --- | --- | --- | --- |
+| Requests, cores | 2.9; 3.0 | 2.7; 3.0 | 2.9; 3.0 |
+| Replication, cores | 0.62; 0.59 | 0.67; 0.62 | 0.70; 0.67 |
+| Upkeep, cores | 0.36; 0.25 | 0.45; 0.52 | 0.54; 0.93 |
+| Job, cores | 0.00; 0.00 | 0.45; 0.41 | 0.00; 0.00 |
+| Rest of the member, cores | 0.14; 0.21 | 0.11; 0.24 | 0.12; 0.23 |
+| Other programs, cores | 1.97; 1.72 | 1.94; 1.80 | 1.93; 1.77 |
+| Withheld by the host, cores | 0.26; 0.20 | 0.34; 0.11 | 0.22; 0.15 |
+| Idle, cores | 1.64; 1.79 | 1.24; 0.87 | 1.51; 0.91 |
+| Requests waiting for a core | 2.5; 1.86 | 2.8; 2.4 | 2.6; 2.5 |
+| Job waiting for a core | 0.00; 0.00 | 2.8; 2.4 | 0.00; 0.00 |
+| Disk read, MB/s | 59; 65 | 84; 129 | 58; 113 |
+| Requests' disk reads, thousands a second | 10.9; 13.8 | 11.1; 19.2 | 12.7; 19.5 |
+| Of those, direct | 4.9; 6.4 | 5.6; 9.8 | 6.5; 10.0 |
+| Disk written, MB/s | 33; 37 | 70; 71 | 47; 63 |
+| Sent, MB/s | 23; 1.02 | 21; 1.00 | 23; 1.00 |
+| Store, GB | 7.2; 7.3 | 7.9; 8.0 | 8.1; 8.0 |
+
+36,359,247 answers were checked: 0 wrong, 0 failed, 3,272,090 never sent.
+
+### The migration
+
+| Job | migrate |
+| --- | --- |
+| Live after, s | 249 |
+| Limit, s | 17.0 |
+| Times the limit | 14.6 |
+| Scan: half; 90%; last, s | 43; 61; 61 |
+| Merge: half; 90%; last, s | 174; 245; 245 |
+| All phases: half; 90%; last, s | 198; 304; 304 |
+| The last member | A follower |
+| Median; last: job's core-seconds | 219; 266 |
+| Median; last: job waiting for a core | 3.0; 3.0 |
+| Median; last: idle cores | 1.52; 1.26 |
+| Median; last: withheld cores | 0.23; 0.93 |
+| Median; last: job's GB read | 14.4; 14.6 |
+| Median; last: job's GB written | 14.1; 14.2 |
+| Median; last: read limit, MB/s | 0.00; 0.00 |
+| Median; last: write limit, MB/s | 0.00; 0.00 |
+| Median; last: % of rows from columns | 53; 53 |
+
+| Traffic | normal | migrate | normal |
+| --- | --- | --- | --- |
+| Seconds | 20 | 304 | 20 |
+| Writes; reads served, thousands a second | 30; 150 | 30; 150 | 30; 151 |
+| Write p50; p99, ms | 7.5; 32 | 14.5; 3,768 | 9.3; 61 |
+| Read p50; p99, ms | 0.75; 9.7 | 0.98; 158 | 0.73; 1,311 |
+| Longest write pause, ms | 16.3 | 42 | 13.4 |
+
+| Leader; median follower | normal | migrate | normal |
+| --- | --- | --- | --- |
+| Requests, cores | 2.2; 1.96 | 2.4; 2.0 | 2.7; 2.1 |
+| Replication, cores | 0.61; 0.54 | 0.62; 0.54 | 0.61; 0.52 |
+| Upkeep, cores | 0.21; 0.10 | 0.64; 0.48 | 0.42; 1.04 |
+| Job, cores | 0.01; 0.01 | 0.74; 0.70 | 0.00; 0.00 |
+| Rest of the member, cores | 0.13; 0.25 | 0.11; 0.16 | 0.10; 0.16 |
+| Other programs, cores | 1.62; 1.23 | 1.79; 1.29 | 1.76; 1.23 |
+| Withheld by the host, cores | 0.27; 0.52 | 0.22; 0.43 | 0.15; 0.21 |
+| Idle, cores | 2.9; 3.2 | 1.43; 2.1 | 2.1; 2.7 |
+| Requests waiting for a core | 1.38; 0.53 | 2.3; 0.99 | 1.79; 0.68 |
+| Job waiting for a core | 0.00; 0.00 | 2.5; 1.71 | 0.00; 0.00 |
+| Disk read, MB/s | 26; 40 | 88; 90 | 26; 34 |
+| Requests' disk reads, thousands a second | 4.6; 9.0 | 6.9; 8.1 | 6.3; 2.4 |
+| Of those, direct | 2.1; 4.2 | 4.3; 5.0 | 3.3; 1.21 |
+| Disk written, MB/s | 29; 22 | 84; 79 | 21; 34 |
+| Sent, MB/s | 16.0; 0.65 | 14.7; 0.61 | 15.3; 0.65 |
+| Store, GB | 7.5; 7.4 | 10.7; 8.1 | 7.8; 8.0 |
+
+67,351,352 answers were checked: 0 wrong, 0 failed, 0 never sent.
+25 of 25 audits passed.
+Index _id_ is valid on 5 members.
+Index latest is valid on 5 members.
+
+### Release 0.6.1 at half the peak
+
+This run had no final audit.
+
+| Job | index | unique |
+| --- | --- | --- |
+| Live after, s | 32 | 83 |
+| Limit, s | 2.2 | 3.7 |
+| Times the limit | 14.2 | 22 |
+| Scan: half; 90%; last, s | 13.2; 73; 73 | 27; 68; 68 |
+| Merge: half; 90%; last, s | 17.0; 101; 101 | 43; 102; 102 |
+| All phases: half; 90%; last, s | 17.6; 105; 105 | 43; 106; 106 |
+| The last member | A follower | A follower |
+| Median; last: job's core-seconds | 31; 48 | 51; 65 |
+| Median; last: job waiting for a core | 4.4; 2.4 | 3.9; 3.9 |
+| Median; last: idle cores | 1.45; 1.26 | 1.47; 1.29 |
+| Median; last: withheld cores | 0.08; 1.74 | 0.25; 0.68 |
+| Median; last: job's GB read | 4.8; 3.9 | 6.1; 5.7 |
+| Median; last: job's GB written | 1.14; 1.09 | 2.7; 2.7 |
+| Median; last: read limit, MB/s | 0.00; 191 | 0.00; 0.00 |
+| Median; last: write limit, MB/s | 0.00; 39 | 46; 48 |
+| Median; last: % of rows from columns | 0.05; 0.03 | 0.07; 0.07 |
+
+| Traffic | normal | index | normal | unique | normal |
+| --- | --- | --- | --- | --- | --- |
+| Seconds | 20 | 105 | 20 | 106 | 20 |
+| Writes; reads served, thousands a second | 30; 150 | 30; 150 | 30; 150 | 30; 150 | 30; 150 |
+| Write p50; p99, ms | 9.6; 42 | 11.0; 76 | 9.3; 59 | 42; 672 | 614; 926 |
+| Read p50; p99, ms | 0.64; 158 | 0.83; 315 | 0.73; 373 | 0.74; 205 | 1.04; 109 |
+| Longest write pause, ms | 16.1 | 29 | 63 | 39 | 32 |
+
+| Leader; median follower | normal | index | normal | unique | normal |
+| --- | --- | --- | --- | --- | --- |
+| Requests, cores | 2.6; 2.3 | 2.6; 2.3 | 2.7; 2.3 | 2.6; 2.3 | 3.1; 2.3 |
+| Replication, cores | 0.60; 0.45 | 0.65; 0.51 | 0.67; 0.49 | 0.67; 0.51 | 0.64; 0.56 |
+| Upkeep, cores | 0.23; 0.19 | 0.25; 0.44 | 0.18; 0.67 | 0.71; 0.64 | 1.01; 0.89 |
+| Job, cores | 0.00; 0.01 | 0.34; 0.29 | 0.00; 0.00 | 0.58; 0.45 | 0.00; 0.00 |
+| Rest of the member, cores | 0.03; 0.05 | 0.04; 0.05 | 0.05; 0.07 | 0.04; 0.06 | 0.02; 0.06 |
+| Other programs, cores | 1.58; 1.00 | 1.70; 1.14 | 1.68; 1.03 | 1.73; 1.10 | 1.64; 1.15 |
+| Withheld by the host, cores | 0.56; 0.28 | 0.27; 0.30 | 0.27; 0.16 | 0.32; 0.18 | 0.21; 0.29 |
+| Idle, cores | 2.3; 3.5 | 2.1; 2.7 | 2.4; 3.0 | 1.24; 2.6 | 1.32; 2.3 |
+| Requests waiting for a core | 4.5; 1.79 | 4.5; 3.0 | 4.2; 2.5 | 6.7; 2.9 | 6.9; 4.5 |
+| Job waiting for a core | 0.00; 0.03 | 1.36; 0.71 | 0.00; 0.00 | 3.0; 1.29 | 0.00; 0.00 |
+| Disk read, MB/s | 54; 61 | 95; 107 | 36; 66 | 114; 148 | 63; 91 |
+| Requests' disk reads, thousands a second | 5.5; 6.7 | 5.8; 7.1 | 4.8; 7.7 | 6.6; 9.3 | 6.3; 9.1 |
+| Of those, direct | 0.00; 0.00 | 0.00; 0.00 | 0.00; 0.00 | 0.00; 0.00 | 0.00; 0.00 |
+| Disk written, MB/s | 22; 23 | 36; 38 | 24; 34 | 64; 69 | 42; 40 |
+| Sent, MB/s | 15.2; 0.67 | 15.9; 0.67 | 16.0; 0.68 | 15.3; 0.64 | 15.3; 0.63 |
+| Store, GB | 6.7; 6.7 | 7.5; 7.5 | 7.7; 7.7 | 8.2; 9.3 | 9.6; 9.5 |
+
+54,196,653 answers were checked: 0 wrong, 0 failed, 10,007 never sent.
