@@ -32,7 +32,7 @@ They showed four things.
 1. **Every row came from a column file,** and a plain build read 0.5 to 1.1 GB where 0.6.1 read 6.9.
 2. **The peak was not held.** At 360,000 the set served 57,000 writes and 252,000 reads a second before the build. At 180,000 it kept up, with a write p99 of 18 ms, but the follower on the noisiest host fell behind in builds. Its generator
    cannot move reads to another member.
-3. **Members sometimes fell back to the pool of disk readers, and stayed there.** The pool then ran for up to 3.2 cores and waited for 23, and the leader took 22,000 writes a second. [Direct reads](../design/direct-reads.md) has the likely cause, KB1958.
+3. **Members sometimes fell back to the pool of disk readers, and stayed there.** The pool then ran for up to 3.2 cores and waited for 23, and the leader took 22,000 writes a second. The likely cause was [KB1958](../bugs/kb1958*), which one member reproduced.
 4. **A wrong guess about the generator.** With 512 sessions, a write latency of 17 ms already used them all, so the first run's writes waited for seconds in the generator. The default is now 2,048.
 
 ## The second question
@@ -58,7 +58,7 @@ Every target for a job's time is missed. What stands in the way, by the tables b
 2. **Each document costs 2.4 times the sorter's time:** 17 core-seconds against 7, or 27 against 10.5 if unique. Release 0.6.1 took 31 and 51. This is about the other half of the factor of six.
 3. **Requests cost too much for the peak.** With 360,000 offered, the set served 51,000 writes and 291,000 reads a second. Requests ran for 3 cores and waited for 2 to 2.5, and generators and tunnels took 1.7 to 2 of the 8.
    A server that does nothing was not run, so the machines' own part in that is not known.
-4. **A migration moves 28 GB for a store of 7.5,** and takes 219 core-seconds. It served reads on every member, since the copies just fitted. The first build's p99 stayed within 1.1 times normal for writes and 1.8 for reads. The migration's did not.
+4. **A migration moves 28 GB for a store of 7.5,** and takes 219 core-seconds. Every member served reads throughout. The first build's p99 stayed within 1.1 times normal for writes and 1.8 for reads. The migration's did not.
 5. **After a kill, the leader's generator sends its writes through a tunnel** that cannot carry them, until the lead returns. So the write latencies of that build describe the rig. The pause itself was 167 ms.
 
 The migration's limit counts 5.2 ns a byte over the idle cores. The baseline's "under 130 s" was only a bound from 0.6.1's own processor time, so the two ratios cannot be compared.
