@@ -103,7 +103,7 @@ void ChangeQueue::Run(const Task& task, Clock::time_point since) {
     entry.outcome = OutcomeOf(*change, snapshot->catalog(), after);
   }
   try {
-    outcome.position = services_.sequencer.LogChange(task.term, std::move(entry),
+    outcome.position = services_.sequencer.LogChange(task.term, entry,
                                                      Redefined(snapshot->catalog(), after, change));
   } catch (const Wait& wait) {
     return services_.Park(
