@@ -45,8 +45,18 @@ The only 14 failures came from the new store version. They used about 85 minutes
 | Precompiling the standard, fmt and Abseil headers | Six files went from 39.9 to 37.2 s of processor time. Generating code costs more than parsing. Not kept |
 | A setting for the snapshot sessions' five minutes | Not built. The three tests that wait for it start first, and cost no time at the end |
 
-The goal of 25 minutes for a warm run is probably still missed, and no warm run was timed. Beside cold builds and the linter, `make test` took 10.5 minutes, the ASan end-to-end tests 18.5, and the unit tests under
-ASan and then TSan about 25. The timed tests follow, and take 3 to 4. That last chain now sets the length, and most of it is the crash and job suites under TSan. From cold, clang-tidy's analyzer costs up to 90 s for one file.
+The goal of 25 minutes for a warm run is probably still missed, and no warm run was timed. This run was nearly cold, and took 44 minutes:
+
+| Stage | Elapsed, minutes | Processor, minutes |
+|---|--:|--:|
+| clang-tidy, on 836 files | 41 | 389 |
+| The two sanitizer builds | 19 | 132 |
+| `make test` | 10.5 | 130 |
+| ASan: end-to-end; unit | 18.5; 8.3 | 223; 64 |
+| TSan: end-to-end; unit | 6.1; 18.2 | 64; 153 |
+| Known issues, clients, the package and the timed tests | 3 at the end | 25 |
+
+The tests alone need 21 minutes of every core, and the timed ones 3 more. So a shorter run needs less work, and not more overlap. The unit tests under ASan and then TSan are now the longest chain.
 
 `make test-changed` picks unit suites from ninja's graph. For end-to-end tests it has only a table of subjects, since they all run one binary.
 
