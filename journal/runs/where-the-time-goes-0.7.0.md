@@ -275,3 +275,8 @@ This run had no final audit.
 | Store, GB | 6.7; 6.7 | 7.5; 7.5 | 7.7; 7.7 | 8.2; 9.3 | 9.6; 9.5 |
 
 54,196,653 answers were checked: 0 wrong, 0 failed, 10,007 never sent.
+
+## The third question
+
+It was written before the run. At the peak, requests take three cores of each machine, which is several times what they take in memory on one machine. What do those cores do, by a profile taken there?
+And where does a build's time go on the stand-in, five machines of 2 cores with capped disks, which has not run since columns cover small documents?
