@@ -10,11 +10,12 @@ const std::vector<Command>& AllCommands() {
   static const std::vector<Command> all = [] {
     std::vector<Command> commands;
     for (const auto topic :
-         {AggregateCommands,  BackupCommands,      CheckCommands,   CollectionCommands,
-          CollModCommands,    CursorCommands,      ExplainCommands, HandshakeCommands,
-          IndexCommands,      JobCommands,         LoginCommands,   MirroringCommands,
-          OperationCommands,  ProfileCommands,     ReadCommands,    SetCommands,
-          StatisticsCommands, TransactionCommands, UserCommands,    WriteCommands}) {
+         {AggregateCommands, BackupCommands,     CheckCommands,       CollectionCommands,
+          CollModCommands,   CursorCommands,     EstimateCommands,    ExplainCommands,
+          HandshakeCommands, IndexCommands,      JobCommands,         LoginCommands,
+          MirroringCommands, OperationCommands,  ProfileCommands,     ReadCommands,
+          SetCommands,       StatisticsCommands, TransactionCommands, UserCommands,
+          WriteCommands}) {
       std::ranges::move(topic(), std::back_inserter(commands));
     }
     return commands;

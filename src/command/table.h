@@ -54,6 +54,7 @@ std::vector<Command> CheckCommands();
 std::vector<Command> CollectionCommands();
 std::vector<Command> CollModCommands();
 std::vector<Command> CursorCommands();
+std::vector<Command> EstimateCommands();
 std::vector<Command> ExplainCommands();
 std::vector<Command> HandshakeCommands();
 std::vector<Command> IndexCommands();

@@ -41,7 +41,7 @@ class DryRun {
       Sort(*collection, /*columns=*/false);
     }
     RefuseUnindexable(*collection);
-    Search();
+    if (spec_.unique) Search();
     bson::Builder out;
     out.Add("duplicateKeys", duplicate_keys_);
     AddOffenders(out, *collection, spec_, offenders_);

@@ -41,12 +41,8 @@ struct BuildBytes {
 };
 
 // The sample is spread over the stored bytes, and is scaled both by documents and by their size.
-BuildBytes EstimateBuild(const store::CollectionView& collection, catalog::JobId job,
-                         Operation& short_reads) {
-  std::vector<index::KeyGenerator> generators;
-  for (const catalog::Index& index : collection.definition().indexes) {
-    if (index.job == job) generators.emplace_back(index.spec);
-  }
+BuildBytes SampleBuild(const store::CollectionView& collection,
+                       std::span<const index::KeyGenerator> generators, Operation& short_reads) {
   std::vector<std::string> places = collection.SplitPoints({}, kSamplePlaces);
   places.emplace_back();
   std::vector<double> per_document, per_byte;
@@ -86,8 +82,12 @@ BuildBytes BytesToBuild(const store::CollectionView& collection, catalog::JobId 
   Operation short_reads;
   short_reads.SetInline(collection.bytes() < kSmallCollectionBytes);
   const Operation::Scope scope(short_reads);
+  std::vector<index::KeyGenerator> generators;
+  for (const catalog::Index& index : collection.definition().indexes) {
+    if (index.job == job) generators.emplace_back(index.spec);
+  }
   try {
-    return EstimateBuild(collection, job, short_reads);
+    return SampleBuild(collection, generators, short_reads);
   } catch (const TooLongForInline&) {
     return {};
   }
@@ -594,6 +594,13 @@ std::vector<store::Target> UnfinishedTargets(const catalog::Collection& definiti
            (!migration && definition.FindIndex(target.index)->job != work.job);
   });
   return targets;
+}
+
+uint64_t RoomToBuild(const store::CollectionView& collection, const catalog::IndexSpec& spec) {
+  const index::KeyGenerator generator(spec);
+  Operation any_reads;
+  any_reads.SetInline(false);
+  return SampleBuild(collection, {&generator, 1}, any_reads).least;
 }
 
 DiskRoom DiskRoom::Of(const runtime::DiskLedger& ledger) {

@@ -123,6 +123,9 @@ bool IsComplete(const store::Snapshot& snapshot, const catalog::Job& job);
 // Whether any collection is being migrated in place.
 bool DefersWrites(const store::Snapshot& snapshot);
 
+// Without so much room for jobs, a build of that index would not begin.
+uint64_t RoomToBuild(const store::CollectionView& collection, const catalog::IndexSpec& spec);
+
 // The targets of a build or a migration that are begun and not complete.
 std::vector<store::Target> UnfinishedTargets(const catalog::Collection& definition,
                                              const store::Layout& layout, const Work& work);

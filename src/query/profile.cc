@@ -52,6 +52,8 @@ std::array<Shard, 16>& Shards() {
 
 }  // namespace
 
+int64_t DocumentsExamined() { return examined.value(); }
+
 void Cost::operator+=(const Cost& other) {
   count += other.count;
   time += other.time;

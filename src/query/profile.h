@@ -35,6 +35,9 @@ struct ShapeProfile {
 void Record(std::string_view ns, const std::shared_ptr<const Shape>& shape, std::string plan,
             const Cost& cost, Clock::time_point now);
 
+// By all queries since the member started.
+int64_t DocumentsExamined();
+
 // The costliest first.
 std::vector<ShapeProfile> ShapeProfiles();
 

@@ -10,7 +10,9 @@
 #include "base/audit_log.h"
 #include "base/metrics.h"
 #include "base/pool.h"
+#include "bson/builder.h"
 #include "bson/fields.h"
+#include "runtime/disk_ledger.h"
 #include "store/store.h"
 #include "write/archive_mark.h"
 
@@ -55,13 +57,29 @@ void AddHeader(std::string& out, std::string_view name, std::string_view help) {
   out += fmt::format("# HELP underway_{0} {1}\n# TYPE underway_{0} gauge\n", name, help);
 }
 
-void AddJobs(std::string& out, const std::vector<bson::Document>& jobs) {
+void AddGauge(std::string& out, std::string_view name, std::string_view help, uint64_t value) {
+  AddHeader(out, name, help);
+  out += fmt::format("underway_{} {}\n", name, value);
+}
+
+// Any other job saves no checkpoint, and is right not to.
+bool IsWorking(bson::View job) {
+  const std::string_view phase = bson::Optional(job, "phase", bson::ToString).value_or("");
+  return phase != "queued" && phase != "waiting" && !IsTruthy(job["paused"]) &&
+         bson::Optional(job, "note", bson::ToString).value_or("").empty();
+}
+
+void AddJobs(std::string& out, std::vector<bson::Document> jobs) {
+  for (bson::Document& job : jobs) {
+    job = bson::Builder().AddAll(job).Add("working", int32_t{IsWorking(job)}).Finish();
+  }
   static constexpr struct {
     std::string_view field, name, help;
   } kGauges[] = {
       {"percent", "job_percent", "This member's progress in an unfinished job."},
       {"backlog", "job_backlog_entries", "Entries in the job's side buffer."},
       {"checkpointAgeSeconds", "job_checkpoint_age_seconds", "Time since its last checkpoint."},
+      {"working", "job_working", "0 while it is paused or waits, and otherwise 1."},
       {"docsRedone", "job_redone_documents", "Work that crashes made it repeat."},
   };
   for (const auto& gauge : kGauges) {
@@ -80,10 +98,7 @@ void AddJobs(std::string& out, const std::vector<bson::Document>& jobs) {
 }
 
 void AddStore(std::string& out, const store::Statistics& store) {
-  const auto add = [&](std::string_view name, std::string_view help, uint64_t value) {
-    AddHeader(out, name, help);
-    out += fmt::format("underway_{} {}\n", name, value);
-  };
+  const auto add = std::bind_front(AddGauge, std::ref(out));
   add("cache_bytes", "Block cache in use.", store.cache_bytes);
   add("memtable_bytes", "Applied writes not yet flushed.", store.memtable_bytes);
   add("table_bytes", "The store's files.", store.table_bytes);
@@ -115,6 +130,13 @@ class StoredGauges {
   std::string Read() const {
     std::string text;
     const int64_t now_ms = member_.replica().clock().NowMillis();
+    const runtime::DiskLedger& ledger = *member_.store().ledger();
+    AddGauge(text, "disk_free_bytes", "Free on the store's disk.",
+             member_.store().HoldFiles()->FreeBytes());
+    AddGauge(text, "disk_room_for_jobs_bytes", "What may yet be filled before jobs wait.",
+             ledger.RoomAtBest(runtime::Claim::kJobs));
+    AddGauge(text, "disk_room_for_writes_bytes", "What may yet be filled before inserts fail.",
+             ledger.RoomAtBest(runtime::Claim::kWrites));
     if (const auto age = write::ArchiveAge(*member_.store().Current(), now_ms)) {
       AddHeader(text, "archive_age_seconds", "Since the latest time that the archive can restore.");
       text += fmt::format("underway_archive_age_seconds {}\n", *age);
@@ -141,6 +163,10 @@ Server::Handler Monitoring(member::Member& member, member::Users* users) {
     if (request.path != "/metrics") return NotFound();
     if (auto refusal = users != nullptr ? Refusal(*users, request) : std::nullopt) return *refusal;
     std::string text = metrics::RenderAll();
+    AddHeader(text, "release", "Always 1. The label has the release.");
+    text += "underway_release{release=\"" UNDERWAY_VERSION "\"} 1\n";
+    AddGauge(text, "healthy", "1 if /readyz passes, and otherwise 0.",
+             member.replica().status().healthy ? 1 : 0);
     AddStore(text, member.store().statistics());
     text += stored->Render();
     return {200, std::move(text), "text/plain; version=0.0.4; charset=utf-8"};

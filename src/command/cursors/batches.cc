@@ -7,6 +7,7 @@
 #include "command/counters.h"
 #include "command/cursors/change_streams.h"
 #include "command/long_turn.h"
+#include "command/outcomes.h"
 #include "command/service.h"
 #include "command/transactions.h"
 #include "store/snapshot.h"
@@ -135,6 +136,7 @@ void GetMore(Call& call) {
   if (fill == Fill::kNoRoom) throw wire::NoRoomError();
   if (fill == Fill::kAll) cursors.Close(id);
   EndCursorField(call, fill == Fill::kAll ? 0 : id, ns);
+  outcomes::long_reads.Record(Clock::now() - call.started());
 }
 
 void KillCursors(Call& call) {

@@ -82,9 +82,10 @@ void DbHash(Call& call) {
 
 void FindDuplicates(Call& call) {
   const std::string ns = call.request().Namespace();
-  const catalog::IndexSpec spec =
+  catalog::IndexSpec spec =
       index::ParseSpec(ToDocument(call.arguments()["index"]), false,
                        aggregate::DefaultCollator(call.snapshot()->catalog(), ns));
+  spec.unique = true;
   call.reply().AddAll(call.member().jobs().FindDuplicates(call.snapshot(), ns, spec, call.op()));
 }
 

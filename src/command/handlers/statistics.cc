@@ -7,6 +7,7 @@
 #include "command/counters.h"
 #include "command/handlers/formats.h"
 #include "command/handlers/sources.h"
+#include "command/outcomes.h"
 #include "command/service.h"
 #include "member/member.h"
 #include "store/store.h"
@@ -84,13 +85,6 @@ void AddStorage(bson::Builder& reply, member::Member& member) {
   reply.Add("writesSlowed", store.writes_slowed).Close();
 }
 
-// Requests counted by how long they took, in the buckets of metrics::Distribution.
-void AddLatencies(bson::Builder& reply, std::string_view name, const metrics::Histogram& latency) {
-  reply.OpenArray(name);
-  for (const int64_t count : latency.Read().counts) reply.Push(count);
-  reply.Close();
-}
-
 void ServerStatus(Call& call) {
   Service& service = call.service();
   const int64_t uptime_ms = WallMillis() - service.started_ms();
@@ -102,9 +96,7 @@ void ServerStatus(Call& call) {
   AddMemory(reply);
   AddTraffic(reply, service.server().statistics());
   AddStorage(reply, call.member());
-  AddLatencies(reply.Open("latencyBuckets"), "reads", metrics::read_latency);
-  AddLatencies(reply, "writes", metrics::write_latency);
-  reply.Close();
+  outcomes::AddTo(reply);
   const auto topology = service.topology().Current();
   // mongostat reads the older name.
   topology->AddRole(reply.Open("repl").Add("ismaster", topology->primary), "isWritablePrimary");

@@ -10,6 +10,7 @@
 #include "command/handlers/job_requests.h"
 #include "command/handlers/mirroring.h"
 #include "command/handlers/reads.h"
+#include "command/outcomes.h"
 #include "command/service.h"
 #include "command/transactions.h"
 #include "expr/text_score.h"
@@ -209,6 +210,7 @@ void AddWriteErrors(bson::Builder& reply, const Results& results) {
   const auto failed = [](const write::StatementResult& result) { return result.error.has_value(); };
   const size_t bare_bytes = std::ranges::count_if(results, failed) * write::kBareWriteErrorBytes;
   if (bare_bytes == 0) return;
+  if (const auto& first = std::ranges::find_if(results, failed)->error) outcomes::NoteError(*first);
   const size_t begin = reply.OpenArray("writeErrors").size();
   bool is_first = true;
   const auto left_of = [&](size_t limit) { return limit - std::min(begin + bare_bytes, limit); };

@@ -60,16 +60,16 @@ bool VisitEntries(const store::TargetFunction& function, bson::View document,
   return true;
 }
 
-store::Copy NewCopy(const store::CollectionView& collection) {
-  return {.format = collection.definition().format, .max_cluster_bytes = store::kMaxClusterBytes};
+store::Copy NewCopy(const catalog::Format& format) {
+  return {.format = format, .max_cluster_bytes = store::kMaxClusterBytes};
 }
 
 // Format 2 has a table of ids, and repeats the cluster key there and in every other entry. What an
 // id shares with the one before counts too, since neighbours in an index now come in another order.
 // The old index holds the rest already. `last_id` is empty for a document that follows no other.
-size_t NewKeyBytes(const store::CollectionView& collection, bson::View document,
-                   std::string& last_id) {
-  const store::Copy copy = NewCopy(collection);
+size_t NewKeyBytes(const store::CollectionView& collection, const catalog::Format& to,
+                   bson::View document, std::string& last_id) {
+  const store::Copy copy = NewCopy(to);
   if (copy.format.version == 1) return 0;
   store::DocumentKey key;
   key.Assign(copy, document);
@@ -103,7 +103,7 @@ GrowthMeter::GrowthMeter(const store::CollectionView& collection)
     : collection_(collection), random_(collection.definition().id) {}
 
 void GrowthMeter::AddEntries(bson::View document) {
-  const store::Copy copy = NewCopy(collection_);
+  const store::Copy copy = NewCopy(collection_.definition().format);
   key_.Assign(copy, document);
   const size_t doc_key_bytes = key_.bytes().size();
   // In the table of ids, and in that of the documents.
@@ -206,7 +206,8 @@ GrowthMeter::Sum GrowthMeter::Finish() {
 }
 
 // The places are spread over the stored bytes, so each stands for an equal share of those.
-CopySizes::Sample CopySizes::Take(const store::CollectionView& collection) {
+CopySizes::Sample CopySizes::Take(const store::CollectionView& collection,
+                                  const catalog::Format& to) {
   Sample sample{.targets = collection.layout().live.targets.size(), .bytes = collection.bytes()};
   std::mt19937_64 random(collection.definition().id);
   std::vector<std::string> places = collection.SplitPoints({}, kPlaces);
@@ -222,7 +223,7 @@ CopySizes::Sample CopySizes::Take(const store::CollectionView& collection) {
     for (store::Cursor cursor = collection.ScanDocuments({place, ""});
          cursor.Valid() && bson < kBlockBytes; cursor.Next()) {
       bson += documents.emplace_back(cursor.value()).size();
-      keys += NewKeyBytes(collection, cursor.document(), last_id);
+      keys += NewKeyBytes(collection, to, cursor.document(), last_id);
     }
     if (bson == 0) continue;
     const double stored = CompressedBytes(std::span(documents).subspan(first));
@@ -271,15 +272,23 @@ uint64_t CopySizes::Growth(const store::CollectionView& collection) {
            (id == job &&
             (sample.targets != live.targets.size() || collection.bytes() > 2 * sample.bytes));
   });
-  if (!samples_.contains(job)) samples_.emplace(job, Take(collection));
-  const Sample& sample = samples_.at(job);
+  if (!samples_.contains(job))
+    samples_.emplace(job, Take(collection, collection.definition().format));
+  return std::max(Scale(samples_.at(job), collection), Measured(collection));
+}
+
+uint64_t CopySizes::GrowthTo(const store::CollectionView& collection, const catalog::Format& to) {
+  return Scale(Take(collection, to), collection);
+}
+
+uint64_t CopySizes::Scale(const Sample& sample, const store::CollectionView& collection) {
+  const store::Copy& live = collection.layout().live;
   const auto stored =
       static_cast<double>(collection.snapshot().StoredBytes(live.documents().prefix));
   // The stored bytes include memtables and dead versions, which the second bound leaves out.
   const double keys = std::min(sample.keys_per_stored * stored,
                                sample.most_keys_per_bson * static_cast<double>(collection.bytes()));
-  return std::max(static_cast<uint64_t>(keys + (sample.disorder - 1) * stored),
-                  Measured(collection));
+  return static_cast<uint64_t>(keys + (sample.disorder - 1) * stored);
 }
 
 }  // namespace underway::job

@@ -65,6 +65,8 @@ class GrowthMeter {
 class CopySizes {
  public:
   uint64_t Growth(const store::CollectionView& collection);
+  // The same for a migration that has not begun. It keeps nothing.
+  static uint64_t GrowthTo(const store::CollectionView& collection, const catalog::Format& to);
   // Growth gives no less than this, until the collection or its indexes have shrunk.
   void SetMeasured(const store::CollectionView& collection, uint64_t growth);
 
@@ -85,7 +87,8 @@ class CopySizes {
     uint64_t growth = 0;
   };
 
-  static Sample Take(const store::CollectionView& collection);
+  static Sample Take(const store::CollectionView& collection, const catalog::Format& to);
+  static uint64_t Scale(const Sample& sample, const store::CollectionView& collection);
   uint64_t Measured(const store::CollectionView& collection);
 
   std::mutex mutex_;

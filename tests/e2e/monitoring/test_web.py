@@ -16,6 +16,7 @@ from pathlib import Path
 import pytest
 from harness import BINARY, TIMEOUT, underway, wait_until
 from locked_set import create_first_user, key_flags, tls_flags
+from pymongo.errors import DuplicateKeyError
 
 MARKUP = "<img src=x onerror=document.title='run'><b>&amp;"
 
@@ -102,6 +103,31 @@ def test_metrics_count_work_and_logs_are_json(make_set):
     assert get(port, "/metrics", method="POST")[0] == 405
     assert get(port, "/metrics", Host="elsewhere.example")[0] == 421
     assert get(port, "/../log")[0] == 404
+
+
+def test_latencies_count_long_reads_and_no_wait_of_a_stream(make_set):
+    """KB2030"""
+    db = make_set(1).client.shop
+    db.c.insert_many({"_id": n, "memo": str(n)} for n in range(50_000))
+
+    def reads():
+        return sum(db.command("serverStatus")["latencyBuckets"]["reads"])
+
+    with db.c.watch(max_await_time_ms=20) as stream:
+        before = reads()
+        for _ in range(5):
+            assert list(db.c.aggregate([{"$group": {"_id": "$memo"}}, {"$count": "n"}]))
+            assert stream.try_next() is None
+        assert reads() == before + 5
+
+
+def test_a_rejected_statement_is_counted(make_set):
+    db = make_set(1).client.shop
+    db.c.insert_one({"_id": 1})
+    before = db.command("serverStatus")["requests"]["rejected"]
+    with pytest.raises(DuplicateKeyError):
+        db.c.insert_one({"_id": 1})
+    assert db.command("serverStatus")["requests"]["rejected"] == before + 1
 
 
 def test_the_manual_lists_every_metric(make_set):

@@ -36,6 +36,7 @@ BY_ROLE = [
     ("read", {"dbStats": 1}),
     ("read", {"dbHash": 1}),
     ("read", {"findDuplicates": "c", "index": {"key": {"a": 1}}}),
+    ("read", {"estimateJob": "c", "index": {"key": {"a": 1}}, "scan": True}),
     ("read", {"aggregate": "c", "pipeline": [{"$collStats": {}}], "cursor": {}}),
     ("read", {"aggregate": "c", "pipeline": [{"$indexStats": {}}], "cursor": {}}),
     ("read", {"aggregate": "c", "pipeline": [{"$unionWith": "d"}], "explain": True}),
