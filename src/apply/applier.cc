@@ -39,6 +39,9 @@ constexpr size_t kLeastShare = 200;
 constexpr size_t kLeastShareOnFewCores = 1000;
 
 metrics::Counter applied_writes("underway_applied_writes_total", "Documents written by apply.");
+metrics::Counter forced_keys(
+    "underway_large_commit_forced_keys_total",
+    "Keys of large changes whose rest was written in one step, for the next.");
 metrics::Histogram step_time("underway_apply_step_seconds", "Time to apply one run of writes.");
 
 // What a write may cost in index entries, beyond its place in the log. A delete is small, but must
@@ -283,6 +286,7 @@ struct Applier::State {
     const auto* commit = std::get_if<effect::Writes>(&entry.body);
     if (commit != nullptr && commit->pieces != 0) {
       FinishRun(position - 1);
+      forced_keys.Add(static_cast<int64_t>(store.SettlingKeys()));
       store.Settle();
     }
     if (const auto stamp = effect::StampOf(committed.payload)) {

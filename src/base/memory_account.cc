@@ -57,10 +57,15 @@ bool MemoryAccount::IsTight() const {
 void MemoryCharge::Settle(size_t bytes) {
   const size_t now = Rounded(bytes);
   const size_t before = Rounded(bytes_);
-  if (account_) return now > before ? account_->Take(now - before) : account_->Return(before - now);
+  const auto take = [](MemoryAccount& account, size_t more) {
+    if (auto* const gate = Operation::Gate::Current()) gate->BeforeHolding(account.bytes() + more);
+    account.Take(more);
+  };
+  if (account_)
+    return now > before ? take(*account_, now - before) : account_->Return(before - now);
   Operation* const op = Operation::Current();
   if (op == nullptr || now < before) return;
-  op->memory()->Take(now);
+  take(*op->memory(), now);
   account_ = op->memory();
 }
 

@@ -58,8 +58,8 @@ void Operation::Refill() {
   if (is_inline()) throw TooLongForInline{};
   Check();
   const bool yields = ++refills_ > kRefillsBeforeYielding;
-  if (yields) RequirePool();
   ticks_left_ = yields ? kTicksPerYield : kInlineTicks;
+  if (Gate* const gate = Gate::Current()) gate->Pass(*this);
   if (yields) YieldToShortRequests();
 }
 

@@ -24,6 +24,7 @@ struct NeedsTime : TooLongForInline {};
 inline constexpr size_t kQueryMemoryBytes = 100 << 20;
 
 class MemoryAccount;
+struct Tenant;
 
 class Operation {
  public:
@@ -41,12 +42,28 @@ class Operation {
    private:
     Operation* outer_;
   };
-  // Stands between the short part of a request that cannot run again and the long part.
+  // While one exists, the long work of its thread passes it every so many ticks. See runtime::Turn.
   class Gate {
    public:
-    virtual ~Gate() = default;
-    // Waits until long work may begin. It may throw as Check does.
-    virtual void Pass() = 0;
+    // Both may wait, and throw as Check does.
+    virtual void Pass(const Operation& operation) = 0;
+    // The request's account is about to grow to this.
+    virtual void BeforeHolding(size_t bytes) = 0;
+
+    static Gate* Current() { return current_gate_; }
+
+    Gate(const Gate&) = delete;
+    Gate& operator=(const Gate&) = delete;
+
+   protected:
+    Gate() : outer_(std::exchange(current_gate_, this)) {}
+    virtual ~Gate() { current_gate_ = outer_; }
+    Gate* outer() const { return outer_; }
+
+   private:
+    static inline thread_local Gate* current_gate_ = nullptr;
+
+    Gate* const outer_;
   };
 
   // Null outside any Scope.
@@ -66,15 +83,11 @@ class Operation {
   // For work that is long by its nature.
   void RequirePool() const {
     if (is_inline()) throw TooLongForInline{};
-    if (gate_ != nullptr) std::exchange(gate_, nullptr)->Pass();
   }
-  // It is passed at RequirePool, or after some milliseconds' worth of ticks.
-  void SetGate(Gate* gate) { gate_ = gate; }
-  bool is_before_gate() const { return gate_ != nullptr; }
 
-  void SetInline(bool on_network_thread) {
+  void SetInline(bool on_network_thread, int64_t ticks = kInlineTicks) {
     inline_.store(on_network_thread, std::memory_order_relaxed);
-    ticks_left_ = kInlineTicks;
+    ticks_left_ = ticks;
     refills_ = 0;
     disk_ = Disk::kAllowed;
   }
@@ -103,6 +116,10 @@ class Operation {
   // `time` must have been asked for since the work that uses it began.
   void set_time(const std::optional<SetTime>& time) { time_ = time; }
 
+  // The firm that it works for, or null. It is set before the work begins.
+  const std::shared_ptr<Tenant>& tenant() const { return tenant_; }
+  void set_tenant(std::shared_ptr<Tenant> tenant) { tenant_ = std::move(tenant); }
+
   Deadline deadline() const { return deadline_; }
   void set_deadline(Deadline deadline) { deadline_ = deadline; }
   void Kill() { killed_.store(true, std::memory_order_relaxed); }
@@ -120,13 +137,13 @@ class Operation {
   Deadline deadline_ = kNoDeadline;
   int64_t ticks_left_ = kInlineTicks;
   int64_t refills_ = 0;
-  mutable Gate* gate_ = nullptr;
   std::atomic<bool> inline_ = false;
   Disk disk_ = Disk::kAllowed;
   std::atomic<bool> killed_ = false;
   bool refusable_ = false;
   std::shared_ptr<MemoryAccount> memory_;  // Made at first use. A cursor's outlives the request.
   std::optional<SetTime> time_;
+  std::shared_ptr<Tenant> tenant_;
 };
 
 }  // namespace underway

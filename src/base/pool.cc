@@ -62,23 +62,12 @@ bool Sleep(const std::stop_token& stop, Clock::duration duration) {
   return !std::condition_variable_any().wait_for(lock, stop, duration, stopped);
 }
 
-Pool::Absence::Absence(Pool& pool) : pool_(pool) {
-  const std::lock_guard lock(pool_.mutex_);
-  ++pool_.absences_;
-  if (!pool_.stopping_ && pool_.tasks_.size() > pool_.idle_threads_) pool_.StartThread();
-}
-
-Pool::Absence::~Absence() {
-  const std::lock_guard lock(pool_.mutex_);
-  --pool_.absences_;
-}
-
 Pool::Pool(std::string name, int threads, Clock::duration linger)
     : name_(std::move(name)), most_threads_(threads), linger_(linger) {}
 
 void Pool::Post(std::function<void()> task) {
   std::unique_lock lock(mutex_);
-  const bool wants_thread = tasks_.size() >= idle_threads_ && present_threads() < most_threads_;
+  const bool wants_thread = tasks_.size() >= idle_threads_ && threads_.size() < most_threads_;
   if (stopping_ || (wants_thread && !StartThread() && threads_.empty())) {
     lock.unlock();
     task();
@@ -87,16 +76,6 @@ void Pool::Post(std::function<void()> task) {
   tasks_.push_back(std::move(task));
   lock.unlock();
   wake_.notify_one();
-}
-
-bool Pool::TryPost(std::function<void()> task) {
-  const std::lock_guard lock(mutex_);
-  if (stopping_) return false;
-  const bool has_thread = tasks_.size() < idle_threads_;
-  if (!has_thread && (present_threads() >= most_threads_ || !StartThread())) return false;
-  tasks_.push_back(std::move(task));
-  wake_.notify_one();
-  return true;
 }
 
 bool Pool::StartThread() {
@@ -136,7 +115,7 @@ size_t Pool::queued() const {
 
 bool Pool::full() const {
   const std::lock_guard lock(mutex_);
-  return tasks_.size() >= idle_threads_ && present_threads() >= most_threads_;
+  return tasks_.size() >= idle_threads_ && threads_.size() >= most_threads_;
 }
 
 bool Pool::Overloaded(ClientId client) {
@@ -168,7 +147,6 @@ void Pool::Work(Threads::iterator self) {
     lock.unlock();
     std::exchange(task, nullptr)();
     lock.lock();
-    if (!stopping_ && present_threads() > most_threads_) break;  // Another has taken its place.
     ++idle_threads_;
   }
   if (stopping_) return;

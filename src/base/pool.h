@@ -24,26 +24,12 @@ bool Sleep(const std::stop_token& stop, Clock::duration duration);
 
 class Pool {
  public:
-  // While one exists, the thread of the task that made it does not count against the pool's limit.
-  class Absence {
-   public:
-    explicit Absence(Pool& pool);
-    ~Absence();
-    Absence(const Absence&) = delete;
-    Absence& operator=(const Absence&) = delete;
-
-   private:
-    Pool& pool_;
-  };
-
   Pool(std::string name, int threads, Clock::duration linger = std::chrono::seconds(10));
   ~Pool() { Stop(); }
 
   // The caller bounds the queue, by its own limit on work in flight. A task must not throw. After
   // Stop, the task runs on the caller's thread.
   void Post(std::function<void()> task);
-  // Posts `task` only if it need not wait for another to end.
-  bool TryPost(std::function<void()> task);
   // Calls work(piece) once for each piece, then rethrows the first exception, if any. The caller
   // takes whatever the pool's threads have not begun, so it never waits for one to wake.
   void ParallelFor(size_t pieces, const std::function<void(size_t)>& work);
@@ -60,7 +46,6 @@ class Pool {
  private:
   using Threads = std::list<std::thread>;
 
-  size_t present_threads() const { return threads_.size() - std::min(threads_.size(), absences_); }
   bool StartThread();
   void Work(Threads::iterator self);
 
@@ -75,7 +60,6 @@ class Pool {
   bool stopping_ = false;
   Threads threads_;
   size_t idle_threads_ = 0;
-  size_t absences_ = 0;
 };
 
 }  // namespace underway

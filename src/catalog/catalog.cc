@@ -55,6 +55,8 @@ void Catalog::Put(const std::shared_ptr<const Collection>& collection) {
   if (!collection->retired.empty()) retiring.Put(collection->ns, collection);
   collated.Erase(collection->ns);
   if (collection->collator != nullptr) collated.Put(collection->ns, collection);
+  tenanted.Erase(collection->ns);
+  if (!collection->tenant_field.empty()) tenanted.Put(collection->ns, collection);
   expiring.Erase(collection->ns);
   const auto expires = [](const Index& index) {
     return index.spec.expire_after_seconds.has_value();
@@ -67,6 +69,7 @@ void Catalog::Erase(const std::string& ns) {
   retiring.Erase(ns);
   expiring.Erase(ns);
   collated.Erase(ns);
+  tenanted.Erase(ns);
   collections.Erase(ns);
 }
 

@@ -93,6 +93,7 @@ struct Collection {
   // Not 0 while it holds the unfinished result of a $out: a random number for the leader and term
   // that fill it. A rename clears it. Release 0.6.0 neither sets nor reads it.
   uint64_t output_owner = 0;
+  std::string tenant_field;  // The path whose value names a request's firm, if any.
 
   const Index* FindIndex(std::string_view name) const;
   // The uncommitted index that is to take the name over.
@@ -165,10 +166,11 @@ struct Catalog {
   // be used again, since mongorestore drops a collection before it restores it.
   std::set<std::string> kept_names;
   uint64_t next_id = 1;
-  // These four follow from the collections.
+  // These five follow from the collections.
   Collections retiring;         // Those with retired indexes.
   Collections expiring;         // Those with a TTL index.
   Collections collated;         // Those with a default collation.
+  Collections tenanted;         // Those with a tenant field.
   uint64_t indexes_digest = 0;  // Of the indexes that are committed or refuse duplicates.
 
   void Put(const std::shared_ptr<const Collection>& collection);

@@ -111,11 +111,13 @@ class Editor {
               .keeps_images = change.keeps_images.value_or(false),
               .validation = validation,
               .collator = change.collator,
-              .output_owner = change.output_owner});
+              .output_owner = change.output_owner,
+              .tenant_field = change.tenant_field});
     } else if (change.format && *change.format != existing->format) {
       Fail(Code::kNamespaceExists, "{} exists in another storage format", change.ns);
     } else if ((change.keeps_images && *change.keeps_images != existing->keeps_images) ||
                (change.validation && validation != existing->validation) ||
+               (!change.tenant_field.empty() && change.tenant_field != existing->tenant_field) ||
                (change.collator != nullptr && change.collator != existing->collator)) {
       Fail(Code::kNamespaceExists, "{} exists with other options", change.ns);
     }
@@ -127,10 +129,12 @@ class Editor {
     const Collection& old = Get(change.ns);
     Collection collection = old;
     collection.keeps_images = change.keeps_images.value_or(old.keeps_images);
+    collection.tenant_field = change.tenant_field.value_or(old.tenant_field);
     if (change.validation) {
       collection.validation = Validation({*change.validation, old.validation, kDefaults});
     }
-    if (collection.keeps_images != old.keeps_images || collection.validation != old.validation) {
+    if (collection.keeps_images != old.keeps_images || collection.validation != old.validation ||
+        collection.tenant_field != old.tenant_field) {
       Put(std::move(collection));
     }
   }

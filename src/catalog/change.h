@@ -19,6 +19,7 @@ struct CreateCollection {
   std::optional<bson::Document> validation;
   const collation::Collator* collator = nullptr;
   uint64_t output_owner = 0;
+  std::string tenant_field;  // It needs set version 9.
 };
 // Or a view. See Catalog::kept_names, of which releases before 0.6.1 know nothing.
 struct DropCollection {
@@ -137,6 +138,7 @@ struct SetOptions {
   std::string ns;
   std::optional<bool> keeps_images;
   std::optional<bson::Document> validation;  // The fields that change.
+  std::optional<std::string> tenant_field;   // Empty for none. It needs set version 9.
 };
 // Creates a view, or with `expected` replaces that definition.
 struct SetView {
@@ -204,5 +206,7 @@ bool IsReserved(std::string_view ns);
 // Throw kInvalidNamespace and kInvalidOptions.
 void CheckNamespace(std::string_view ns);
 void CheckFormat(const Format& format);
+// Whether a collection could be clustered by it, or have it as its tenant field.
+bool IsPlainPath(std::string_view path);
 
 }  // namespace underway::catalog

@@ -47,6 +47,7 @@ void Fields(Collection& collection, auto&& field) {
   field("validation", collection.validation);
   collation::RecordField(collection.collator, field);
   field("outputOwner", collection.output_owner);
+  field("tenantField", collection.tenant_field);
 }
 
 void Fields(Job& job, auto&& field) {
@@ -101,6 +102,7 @@ void Fields(CreateCollection& change, auto&& field) {
   field("validation", change.validation);
   collation::RecordField(change.collator, field);
   field("outputOwner", change.output_owner);
+  field("tenantField", change.tenant_field);
 }
 
 void Fields(SetView& change, auto&& field) {
@@ -125,6 +127,7 @@ void Fields(SetOptions& change, auto&& field) {
   field("ns", change.ns);
   field("images", change.keeps_images);
   field("validation", change.validation);
+  field("tenantField", change.tenant_field);
 }
 
 void Fields(DropCollection& change, auto&& field) {

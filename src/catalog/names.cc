@@ -36,6 +36,12 @@ void CheckNamespace(std::string_view ns) {
   }
 }
 
+bool IsPlainPath(std::string_view path) {
+  const std::string framed = fmt::format(".{}.", path);
+  return path.size() <= kMaxClusterPathBytes && framed.find("..") == std::string::npos &&
+         framed.find(".$") == std::string::npos && framed.find('\0') == std::string::npos;
+}
+
 void CheckFormat(const Format& format) {
   if (format.version < 1 || format.version > kNewestFormat) {
     Fail(Code::kInvalidOptions, "storage format {} is unknown: this release has 1 to {}",
@@ -45,9 +51,7 @@ void CheckFormat(const Format& format) {
     if (!format.cluster_by.empty()) Fail(Code::kInvalidOptions, "format 1 has no cluster field");
     return;
   }
-  const std::string path = "." + format.cluster_by + ".";
-  if (format.cluster_by.size() > kMaxClusterPathBytes || path.find("..") != std::string::npos ||
-      path.find(".$") != std::string::npos || path.find('\0') != std::string::npos) {
+  if (!IsPlainPath(format.cluster_by)) {
     Fail(Code::kInvalidOptions, "format 2 needs a field to cluster by, such as 'firm', not '{}'",
          format.cluster_by);
   }

@@ -122,7 +122,7 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.footer("Exit codes: 0 done, 1 failed, 2 wrong command line.");
   for (const auto add : {AddServe, AddDev, AddStatus, AddIndex, AddMigrate, AddStatements, AddJobs,
-                         AddExpiry, AddMember, AddUser, AddFleet, AddDashboard, AddBackup,
+                         AddExpiry, AddMember, AddUser, AddFleet, AddFirm, AddDashboard, AddBackup,
                          AddArchive, AddMirror, AddBench, AddDemo})
     add(app);
   ReadIntegersAsDecimal(app);

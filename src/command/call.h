@@ -71,8 +71,8 @@ class Call : public std::enable_shared_from_this<Call> {
   // For a visitor: interrupts a call that changes nothing, if its user has lost a right that it
   // used.
   void InterruptIfRevoked();
-  // From any thread. kNoDeadline unless it waits for a pool's thread.
-  Clock::time_point QueuedSince() const { return claimed_ ? kNoDeadline : queued_at_.load(); }
+  // From any thread: how long it has waited for a pool's thread, or in all for its turns.
+  Clock::duration Waited(Clock::time_point now) const;
 
   const wire::Header& header() const { return header_; }
   // Whether the client will hear the reply.
@@ -82,7 +82,8 @@ class Call : public std::enable_shared_from_this<Call> {
   Service& service() const { return service_; }
   member::Member& member() const;
   Client& client() const { return client_; }
-  ClientId client_id() const { return client_id_; }
+  // Whose share it takes: its firm's, or else its client's.
+  ClientId client_id() const;
   Operation& op() { return op_; }
   Clock::time_point started() const { return started_; }
   bson::Builder& reply() { return reply_; }
@@ -188,7 +189,9 @@ class Call : public std::enable_shared_from_this<Call> {
   std::optional<Error> Attempt(const Step& step);
   void AwaitDisk(engine::Misses misses);
   void Enter(Pool& pool, Step step, bool brief);
-  void Work(uint64_t wait, const Step& step);
+  void Post(Pool& pool, uint64_t wait, Step step);
+  void Work(uint64_t wait, const Step& step, bool takes_turns);
+  void FindTenant();
   uint64_t Park();
   void SetAlarm(Deadline when, Step step);
   void EndWait();
@@ -253,6 +256,7 @@ class Call : public std::enable_shared_from_this<Call> {
   Deadline abandon_at_ = kNoDeadline;  // For a write that was killed.
   std::atomic<bool> claimed_ = false;  // By the pool's thread to run, or this one to give up.
   std::atomic<Clock::time_point> queued_at_ = kNoDeadline;
+  std::atomic<Clock::duration> waited_{};  // For its turns.
   std::atomic<bool> turned_away_ = false;
   std::optional<runtime::EventLoop::AlarmId> alarm_;
   std::unique_ptr<char[]> kept_message_;  // If it overlaps, or goes on after its reply.

@@ -11,12 +11,13 @@
 #include "member/repair.h"
 #include "store/store.h"
 #include "watch/streams.h"
+#include "write/writer.h"
 
 namespace underway::command {
 namespace {
 
 constexpr int kCheckThreads = 4;
-constexpr int kCursorThreads = 16;
+constexpr size_t kMostQueryThreads = 1280;
 constexpr int kDiskThreads = 96;  // For 100,000 reads a second that take 1 ms each.
 constexpr int kStatusThreads = 4;
 constexpr auto kHungRead = std::chrono::seconds(3);
@@ -33,8 +34,9 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
       cursors_(options.cursors),
       streams_(std::make_unique<watch::Streams>(member)),
       parse_pool_("parse", options.query_threads / 2),
-      query_pool_("query", options.query_threads),
-      cursor_pool_("cursor", kCursorThreads),
+      query_pool_("query",
+                  static_cast<int>(std::min(options.max_long_requests(), kMostQueryThreads)) +
+                      options.query_threads),
       listing_pool_("listing", options.query_threads),
       tools_pool_("tools", options.query_threads),
       check_pool_("check", kCheckThreads),
@@ -59,6 +61,7 @@ Service::Service(member::Member& member, wire::Server& server, const Options& op
   shared.adopt_peer = [&member](int fd) { member.replica().AdoptPeer(fd); };
   tidying_.emplace(member.store().scheduler(), "tidy", kTidyPeriod, [this](const std::stop_token&) {
     cursors_.Expire(Clock::now());
+    tenants_.Age(Clock::now());
     topology_->Tick();
     ReleaseHungClients();
     if (options_.require_login) {
@@ -93,7 +96,6 @@ void Service::Stop() {
   parse_pool_.Stop();
   block_reads_->pool.Stop();
   disk_pool_.Stop();
-  cursor_pool_.Stop();
   listing_pool_.Stop();
   tools_pool_.Stop();
   query_pool_.Stop();
@@ -103,6 +105,8 @@ void Service::Stop() {
   records_pool_.Stop();
   tidying_.reset();
 }
+
+runtime::Turns& Service::turns() { return member_.writer().turns(); }
 
 Pool& Service::PoolFor(const Command& command) {
   if (command.need == Need::kArchive || command.need == Need::kAdmin) return tools_pool_;

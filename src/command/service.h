@@ -21,10 +21,12 @@
 #include "command/handlers/commit_quorum.h"
 #include "command/handlers/listing_fence.h"
 #include "command/outputs/outputs.h"
+#include "command/tenants.h"
 #include "member/users.h"
 #include "query/sort.h"
 #include "runtime/fair_queue.h"
 #include "runtime/timer.h"
+#include "runtime/turns.h"
 #include "wire/server.h"
 
 namespace underway::engine {
@@ -43,9 +45,12 @@ inline constexpr std::string_view kProtocolRelease = "7.0.13";
 
 struct Options {
   bool require_login = false;
-  int query_threads = 8;               // For long reads. Each may hold kQueryMemoryBytes.
+  int query_threads = 8;               // For each pool of parsing, listings and tools.
   size_t max_queued_requests = 1'000;  // For each pool. Further long requests are refused.
   Cursors::Limits cursors;
+
+  // More long reads may wait, of clients that have few.
+  size_t max_long_requests() const { return max_queued_requests + max_queued_requests / 4; }
 };
 
 class Service {
@@ -82,16 +87,20 @@ class Service {
   ListingFence& listing_fence() { return listing_fence_; }
   CommitQuorums& commit_quorums() { return commit_quorums_; }
   Outputs& outputs() { return outputs_; }
+  Tenants& tenants() { return tenants_; }
+  // Of requests that wait for a thread, in any of the pools.
+  runtime::FairQueue& queue() { return queue_; }
+  // Of long reads and writes.
+  runtime::Turns& turns();
+  // Those that wait for their turn, or for a thread of the query pool.
+  size_t WaitingLongRequests() { return turns().waiting() + query_pool_.queued(); }
   // For checking large messages.
-  // Of requests, in any of the pools.
-  runtime::FairQueue& turns() { return turns_; }
   Pool& parse_pool() { return parse_pool_; }
   const std::shared_ptr<engine::SharedReads>& block_reads() const { return block_reads_; }
   // For short reads that must wait for the disk.
   Pool& disk_pool() { return disk_pool_; }
+  // For long reads. It has a thread for each, on which that must take turns.
   Pool& query_pool() { return query_pool_; }
-  // Where each getMore begins. See LongTurn.
-  Pool& cursor_pool() { return cursor_pool_; }
   // For a command that has proved too long for its network thread.
   Pool& PoolFor(const Command& command);
   // For checks of whole collections, which may be paced to last for hours.
@@ -137,10 +146,10 @@ class Service {
   mutable std::mutex clients_mutex_;
   std::unordered_set<Client*> clients_;
 
-  runtime::FairQueue turns_;
+  Tenants tenants_{started_};
+  runtime::FairQueue queue_;
   Pool parse_pool_;
   Pool query_pool_;
-  Pool cursor_pool_;
   Pool listing_pool_;
   Pool tools_pool_;  // For backups, archivers and mirrors.
   Pool check_pool_;

@@ -135,6 +135,7 @@ struct Member::Impl {
                 std::error_code none;
                 return !fs::is_empty(outgoing, none) && !none;
               }}) {
+    applier.OnEntries([this](const auto& /*entries*/) { writer.OnApplied(); });
     query::TemporaryFile::ChargeTo(store->ledger());
     machine.FollowSetVersion([this] { return replica.set_version(); });
   }

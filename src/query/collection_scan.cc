@@ -12,6 +12,7 @@
 #include "base/pool.h"
 #include "expr/field_picker.h"
 #include "runtime/machine.h"
+#include "runtime/turns.h"
 #include "store/documents/document_scan.h"
 
 namespace underway::query {
@@ -24,8 +25,6 @@ constexpr int64_t kColumnPieceDocuments = 65'536;
 constexpr int64_t kMinPieces = 8;
 // A scan reads this many documents alone, so that a short one pays nothing.
 constexpr int64_t kDocumentsBeforeSplit = 4096;
-// A cursor's short batch puts the split off, since it would have to wait for long work's turn.
-constexpr int64_t kDocumentsPerDelay = 256;
 // Past this much of results, a piece waits for the scan's own thread.
 constexpr size_t kReadAheadBytes = 3 << 20;
 constexpr size_t kPiecesPerThread = 2;
@@ -223,10 +222,6 @@ class CollectionScan : public Source {
       shared_.stats.documents_examined += examined;
       until_split_ -= examined;
       recently_examined_ += examined;
-      if (until_split_ == 0 && op.is_before_gate()) {
-        until_split_ = kDocumentsPerDelay;
-        if (!document) continue;
-      }
       if (until_split_ == 0) Split(piece.EndHere(), op);
       if (document) {
         ++recently_matched_;
@@ -301,7 +296,7 @@ bool CollectionScan::ReadAhead(Operation& op) {
   if (cuts_.empty()) return false;
   const size_t most = (SpareThreads().most_threads() + 1) * kPiecesPerThread;
   round_pieces_ = shared_.bulk ? most : std::clamp<size_t>(2 * round_pieces_, 1, most);
-  if (outruns_client_ || op.is_before_gate() || op.memory()->IsTight()) round_pieces_ = 1;
+  if (outruns_client_ || runtime::Turn::OthersWait() || op.memory()->IsTight()) round_pieces_ = 1;
   Columns* const columns = PrefersColumns() ? &*columns_ : nullptr;
   if (columns != nullptr) columns->source();
   recently_examined_ = recently_matched_ = 0;

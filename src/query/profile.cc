@@ -9,6 +9,7 @@
 
 #include "base/logging.h"
 #include "base/metrics.h"
+#include "base/tenant.h"
 
 namespace underway::query {
 namespace {
@@ -64,13 +65,14 @@ void Cost::operator+=(const Cost& other) {
 }
 
 void Record(std::string_view ns, const std::shared_ptr<const Shape>& shape, std::string plan,
-            const Cost& cost, Clock::time_point now) {
+            const Cost& cost, Clock::time_point now, const std::shared_ptr<Tenant>& tenant) {
   examined.Add(cost.work.documents_examined);
   if (cost.time >= SlowThreshold()) {
     slow_queries.Add();
-    LogInfo("slow query: {} on {} by {} took {} ms, examined {} keys and {} documents, returned {}",
-            shape->text, ns, plan, cost.time / milliseconds(1), cost.work.keys_examined,
-            cost.work.documents_examined, cost.work.returned);
+    LogInfo(
+        "slow query: {} on {} by {} took {} ms, examined {} keys and {} documents, returned {}{}",
+        shape->text, ns, plan, cost.time / milliseconds(1), cost.work.keys_examined,
+        cost.work.documents_examined, cost.work.returned, ForTenant(tenant));
   }
 
   static std::atomic<size_t> threads = 0;

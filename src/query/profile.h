@@ -33,7 +33,8 @@ struct ShapeProfile {
 
 // Adds one batch of a query, which ended at `now`.
 void Record(std::string_view ns, const std::shared_ptr<const Shape>& shape, std::string plan,
-            const Cost& cost, Clock::time_point now);
+            const Cost& cost, Clock::time_point now,
+            const std::shared_ptr<Tenant>& tenant = nullptr);
 
 // By all queries since the member started.
 int64_t DocumentsExamined();

@@ -22,7 +22,7 @@ void Batches::End(const Plan& plan) {
           .work = {.returned = recorded_.returned - before.returned,
                    .keys_examined = recorded_.keys_examined - before.keys_examined,
                    .documents_examined = recorded_.documents_examined - before.documents_examined}},
-         now);
+         now, tenant_);
 }
 
 }  // namespace underway::query

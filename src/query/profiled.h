@@ -22,6 +22,7 @@ class Batches {
     if (!began_) {
       began_ = Clock::now();
       began_inline_ = op.is_inline();
+      tenant_ = op.tenant();
     }
     try {
       return work();
@@ -40,6 +41,7 @@ class Batches {
   std::string ns_;  // Empty if nothing is to be recorded.
   const std::shared_ptr<const Shape> shape_;
   std::optional<Clock::time_point> began_;
+  std::shared_ptr<Tenant> tenant_;
   bool began_inline_ = false;
   bool counted_ = false;
   Stats recorded_;

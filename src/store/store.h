@@ -84,6 +84,8 @@ class Store {
   // left. A thread of the store's own calls it.
   static constexpr uint64_t kWholeLayer = UINT64_MAX;
   bool Settle(uint64_t max_bytes = kWholeLayer);
+  // All those of the layer that is settling, or 0. Cheap.
+  size_t SettlingKeys() const;
 
   // Returns once every step that has returned is durable. Steps go on meanwhile.
   // Concurrent calls share a flush.

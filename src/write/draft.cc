@@ -395,7 +395,8 @@ Sequenced Draft::Submit(const Feed* feed) {
     sequenced = sequencer_.Submit(basis_, std::move(submission));
   }
   PieceWriter* const piece_writer = std::exchange(piece_writer_, nullptr);
-  if (piece_writer != nullptr && sequenced.verdict == Verdict::kAccepted) piece_writer->Committed();
+  if (piece_writer != nullptr && sequenced.verdict == Verdict::kAccepted)
+    piece_writer->Committed(sequenced.position);
   reads_.clear();
   edits_.clear();
   superseded_.clear();

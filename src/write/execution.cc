@@ -38,6 +38,16 @@ size_t BytesInReply(const StatementResult& result) {
                         : kUpsertedBytes + id.bytes().size();
 }
 
+// Whether it will log half of a short entry, as far as its statements tell.
+bool IsLarge(const Request& request) {
+  if (request.statements.size() < 2) return false;
+  size_t weight = 0;
+  return std::ranges::any_of(request.statements, [&weight](const Statement& statement) {
+    weight += Weight(statement.document.bytes().size() + statement.update.bytes().size(), 1);
+    return weight >= Pacer::kShortEntry / 2;
+  });
+}
+
 }  // namespace
 
 class Execution::Held {
@@ -56,6 +66,7 @@ Execution::Execution(Services& services, Request request, Operation& operation,
     : Resumable(services, std::move(request), operation),
       done_(std::move(done)),
       batch_limit_(kBatchStatements) {
+  if (IsLarge(request_)) pacer_.emplace(services_, request_.client);
   if (request_.may_run_as_job && std::ranges::any_of(request_.statements, &Statement::multi)) {
     listed_ = services_.statement_turns.List(
         {request_.ns, request_.verb == Verb::kDelete, request_.started_ms});
@@ -131,6 +142,7 @@ std::optional<Outcome> Execution::Stop(const Error& reason) {
 }
 
 void Execution::OnLong() {
+  if (searches_ && TryPassingSearches()) return;
   if (request_.may_refuse && outcome_.position == 0 && LongPool().Overloaded(request_.client)) {
     if (TryHold()) outcome_.overloaded = true;
     return Finish(std::nullopt);
@@ -218,6 +230,7 @@ void Execution::Finish(std::optional<Error> error) {
     return Confirm();
   }
   ++services_.ended;
+  pacer_.reset();
   restarts_ = {};
   services_.statement_turns.End(turn_);
   if (listed_ != 0) services_.statement_turns.Unlist(listed_);
@@ -263,9 +276,7 @@ void Execution::RequireClient() const {
 void Execution::AwaitRoom() {
   operation_.Check();
   services_.sequencer.AwaitRoom(term_);
-  if (const auto position = pacer_ ? pacer_->Blocker(services_.replica.applied()) : std::nullopt) {
-    throw Wait{*position, "the set is overloaded"};
-  }
+  if (pacer_ && unpaced_weight_ == 0) pacer_->RequireRoom();
 }
 
 DiskRoom::Hold Execution::RequireDiskRoom(const Footprint& write, size_t statements) {
@@ -464,6 +475,10 @@ void Execution::RunPlanned(Draft& draft, Planned& planned, PieceWriter* piece_wr
       }
       throw NeedsLargePool{};
     }
+    if (piece_writer == nullptr && round == 0 && selection.unsent_weight() >= Pacer::kShortEntry &&
+        WaitedForWindow(selection) && !Refresh(draft, planned, false)) {
+      return;
+    }
     if (piece_writer != nullptr && selection.unsent_weight() > kMaxCommitWeight) {
       piece_writer->Hurry();
       if (!Refresh(draft, planned, true) || !SendPass(draft, planned, *piece_writer)) return;
@@ -483,6 +498,16 @@ void Execution::RunPlanned(Draft& draft, Planned& planned, PieceWriter* piece_wr
     lock = round + 1 >= kOptimisticRounds && (multi || !operation_.is_inline());
     operation_.Check();
   }
+}
+
+// Only its search has shown the statement to be large. A long one is not worth doing again.
+bool Execution::WaitedForWindow(Selection& selection) {
+  if (!pacer_) pacer_.emplace(services_, request_.client);
+  if (operation_.is_inline()) pacer_->RequireRoom();
+  if (pacer_->TryEnter()) return false;
+  selection.FollowInBackground();
+  pacer_->Enter();
+  return true;
 }
 
 // False if the statement has failed, or must begin again.
@@ -516,10 +541,12 @@ bool Execution::Refresh(Draft& draft, Planned& planned, bool lock) {
 
 // Sends a multi statement's edits, then those redone meanwhile, for as long as that halves them.
 void Execution::StepLarge(Planned& planned) {
+  planned.selection->FollowInBackground();
+  services_.settling.Await(term_, operation_);
   Draft draft(services_.sequencer, term_, request_.ns, request_.caller.get());
   if (!Refresh(draft, planned, false)) return;
   const DiskRoom::Hold room = RequireDiskRoom(planned.selection->footprint(request_.verb));
-  PieceWriter piece_writer(services_, draft.basis(), operation_);
+  PieceWriter piece_writer(services_, draft.basis(), operation_, request_.client);
   for (size_t last = SIZE_MAX, left = 0;
        (left = planned.selection->unsent_weight()) > Pacer::kShortEntry && left < last / 2;
        last = left) {
@@ -570,7 +597,9 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
   if (in_pieces && !in_large_pool_) throw NeedsLargePool{};
   const DiskRoom::Hold room = RequireDiskRoom(draft.footprint(in_pieces), results.size());
   if (in_pieces) {
-    piece_writer = std::make_unique<PieceWriter>(services_, draft.basis(), operation_);
+    services_.settling.Await(term_, operation_);
+    piece_writer =
+        std::make_unique<PieceWriter>(services_, draft.basis(), operation_, request_.client);
     draft.SendAhead(*piece_writer);
   }
   const Held held(*this);
@@ -593,9 +622,11 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
   outcome_.position = sequenced.position;
   Keep(std::move(results));
   unpaced_weight_ += weight;
-  if (!pacer_ && unpaced_weight_ >= Pacer::kShortEntry && !Finished())
-    pacer_.emplace(services_.small_requests);
-  if (pacer_) pacer_->Logged(sequenced.position, std::exchange(unpaced_weight_, 0));
+  // Short entries count together, so that each need not ask for room.
+  if (Finished() ? pacer_.has_value() : unpaced_weight_ >= Pacer::kShortEntry / 2) {
+    if (!pacer_) pacer_.emplace(services_, request_.client);
+    pacer_->Logged(term_, sequenced.position, std::exchange(unpaced_weight_, 0));
+  }
   return Verdict::kAccepted;
 }
 

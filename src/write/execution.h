@@ -75,6 +75,7 @@ class Execution final : public Resumable {
   void NotePlannedUnder(const std::shared_ptr<const Rules>& rules);
   void RunPlanned(Draft& draft, Planned& planned, PieceWriter* piece_writer = nullptr);
   bool Refresh(Draft& draft, Planned& planned, bool lock);
+  bool WaitedForWindow(Selection& selection);
   bool SendPass(Draft& draft, Planned& planned, PieceWriter& piece_writer);
   void StepLarge(Planned& planned);
   bool MayUsePieces() const;

@@ -4,7 +4,25 @@ namespace underway::write {
 
 void Resumable::RunIn(Pool& pool, bool is_short) {
   operation_.SetInline(is_short);
-  services_.turns.Post(pool, request_.client, [self = shared_from_this()] { self->Run(); });
+  services_.queue.Post(pool, request_.client, [self = shared_from_this(), is_short] {
+    std::optional<runtime::Turn> turn;
+    if (!is_short) {
+      turn.emplace(self->services_.turns,
+                   runtime::Turn::Options{self->request_.client, self->operation_.tenant()});
+    }
+    self->Run();
+  });
+}
+
+// Searches have few threads, since each must keep up with all that is logged while it runs. One of
+// a few milliseconds need not, so it tries to pass them.
+bool Resumable::TryPassingSearches() {
+  constexpr int64_t kBriefTicks = 16 * Operation::kInlineTicks;
+  if (!services_.pool.full() || std::exchange(tried_passing_, true)) return false;
+  operation_.SetInline(true, kBriefTicks);
+  services_.queue.Post(services_.disk, request_.client,
+                       [self = shared_from_this()] { self->Run(); });
+  return true;
 }
 
 void Resumable::Park(const Wait& wait) {

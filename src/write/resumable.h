@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/tenant.h"
 #include "write/services.h"
 
 namespace underway::write {
@@ -36,6 +37,7 @@ class Resumable : public std::enable_shared_from_this<Resumable> {
   bool Attempt(const auto& work) {
     try {
       const Operation::Scope scope(operation_);
+      const Tenant::Stopwatch stopwatch(operation_.is_inline() ? operation_.tenant() : nullptr);
       work();
       return true;
     } catch (const NeedsDisk&) {
@@ -56,6 +58,8 @@ class Resumable : public std::enable_shared_from_this<Resumable> {
 
   virtual void OnLong() { RunIn(services_.pool); }
   void RunIn(Pool& pool, bool is_short = false);
+  // If it returns true, Run is due.
+  bool TryPassingSearches();
 
   Services& services_;
   Request request_;
@@ -72,6 +76,7 @@ class Resumable : public std::enable_shared_from_this<Resumable> {
 
   Clock::time_point resumed_at_ = kNoDeadline;  // From its last wait.
   int fresh_waits_ = 0;
+  bool tried_passing_ = false;
 };
 
 }  // namespace underway::write

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/coding.h"
+#include "base/on_ticks.h"
 #include "base/pages.h"
 #include "bson/fields.h"
 #include "bson/key.h"
@@ -113,7 +114,10 @@ bool Selection::Refresh(bool lock) {
     operation_.Check();
     std::this_thread::sleep_for(kPollInterval);
   }
-  if (lock) update();
+  if (lock) {
+    runtime::Turn::Hurry();
+    update();
+  }
   ThrowReachedFailure();
   judging_.SetInline(true);
   return !too_large_;
@@ -241,7 +245,10 @@ std::optional<bson::View> Selection::NextPlanned() {
 // The follower may undo what satisfied it, so that is asked again once the follower has stopped.
 void Selection::Pull() {
   while (!plan_ended_ && !Satisfied()) {
-    if (!operation_.is_inline()) FollowInBackground();
+    // A thread costs more than a short search.
+    const OnTicks if_long([this, due = Clock::now() + kPollInterval] {
+      if (Clock::now() >= due) FollowInBackground();
+    });
     while (const auto document = NextPlanned()) {
       std::unique_lock lock(mutex_);
       ConsiderPlanned(*document);
@@ -258,6 +265,7 @@ void Selection::Pull() {
 void Selection::AwaitMemory() {
   if (!MemoryHold::Overdrawn()) return;
   operation_.RequirePool();
+  FollowInBackground();
   for (const Deadline give_up = Clock::now() + kLongestWait; MemoryHold::Overdrawn();) {
     operation_.Check();
     if (Clock::now() > give_up) {

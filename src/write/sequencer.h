@@ -30,12 +30,15 @@
 
 namespace underway::write {
 
+class Pacer;
+
 // Thrown when work cannot go on yet. Nothing was logged: try again once `position` is applied, or
 // after a moment if it is 0.
 struct Wait {
-  Position position;
-  const char* reason;
-  bool brief = false;  // The moment also ends with the next entry applied.
+  Position position = 0;
+  const char* reason = "";
+  bool brief = false;      // The moment also ends with the next entry applied.
+  Pacer* pacer = nullptr;  // If given, it is that one's turn which ends the wait.
 };
 
 inline Wait HeldBack() { return {0, "a statement with a filter holds the collection", true}; }

@@ -30,12 +30,13 @@ void Services::Park(Term term, const Wait& wait, Clock::time_point since,
   Done resume = [this, retry = std::move(retry)](const std::optional<Error>&) {
     quick.Post(retry);
   };
-  if (wait.position != 0) {
+  if (wait.position != 0 || wait.pacer != nullptr) {
     // A full disk ends the wait for good. Otherwise the retry finds the term over.
-    return replica.AwaitCommitted(
-        term, wait.position, [resume, give_up](const std::optional<Error>& error) {
-          error && error->code() == Code::kOutOfDiskSpace ? give_up(error) : resume(error);
-        });
+    Done then = [resume, give_up](const std::optional<Error>& error) {
+      error && error->code() == Code::kOutOfDiskSpace ? give_up(error) : resume(error);
+    };
+    if (wait.pacer != nullptr) return wait.pacer->Await(std::move(then));
+    return replica.AwaitCommitted(term, wait.position, std::move(then));
   }
   if (wait.brief)
     return replica.AwaitApplied(replica.applied() + 1, now + kMoment, std::move(resume));

@@ -6,6 +6,7 @@
 #include "base/pool.h"
 #include "runtime/fair_queue.h"
 #include "runtime/timer.h"
+#include "runtime/turns.h"
 #include "write/changes.h"
 #include "write/mark_sharing.h"
 #include "write/options.h"
@@ -14,6 +15,7 @@
 #include "write/searches.h"
 #include "write/sequencer.h"
 #include "write/statements/pacer.h"
+#include "write/statements/settling.h"
 #include "write/statements/statement_jobs.h"
 #include "write/statements/statement_turns.h"
 #include "write/transactions/pinner.h"
@@ -48,6 +50,8 @@ struct Services {
   replica::Replica& replica;
   Pool& pool;
   const Options options;
+  SmallRequests small_requests;
+  Pacers pacers{*this};
   Searches searches;
   Sequencer sequencer{store, replica, options};
   DefinitionHolds definition_holds;
@@ -58,7 +62,7 @@ struct Services {
   Transactions transactions{*this};
   Pinner pinner{*this};
   MarkSharing mark_sharing{*this};
-  SmallRequests small_requests;
+  Settling settling{*this};
   // Requests begun and ended. Whatever slows a write, be it the cores, the log's disk, a link,
   // compaction or a majority's apply, keeps more of them between the two.
   std::atomic<uint64_t> begun = 0;
@@ -67,7 +71,9 @@ struct Services {
   std::atomic<int> piece_writers = 0;
   Backlog backlog{1024, std::chrono::milliseconds(250)};
   std::binary_semaphore large_selection{1};
-  runtime::FairQueue turns;  // Of requests, in any of the pools.
+  runtime::FairQueue queue;  // Of requests that wait for a thread, in any of the pools.
+  runtime::Turns turns{
+      std::clamp<size_t>(pool.most_threads(), 4, 16)};  // Long reads take them too.
   // For long work that the size of its request bounds, which must not wait for searches in `pool`.
   Pool batches{"write", static_cast<int>(pool.most_threads())};
   Pool large_pool{"write-large", 1};  // For changes in pieces.

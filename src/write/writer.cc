@@ -116,6 +116,10 @@ void Writer::AddWaiting(int writes) { services_->waiting += writes; }
 
 void Writer::NoteSmallRequest(Clock::time_point now) { services_->small_requests.Note(now); }
 
+void Writer::OnApplied() { services_->settling.OnApplied(); }
+
+runtime::Turns& Writer::turns() { return services_->turns; }
+
 StatementJobs& Writer::statement_jobs() { return services_->statement_jobs; }
 
 Searches& Writer::searches() { return services_->searches; }

@@ -11,6 +11,7 @@
 #include "base/pool.h"
 #include "catalog/change.h"
 #include "runtime/timer.h"
+#include "runtime/turns.h"
 #include "write/options.h"
 #include "write/request.h"
 #include "write/statements/statement_jobs.h"
@@ -67,6 +68,10 @@ class Writer {
   // Large writes slow down for a while, to keep out of the way of others like it.
   void NoteSmallRequest(Clock::time_point now);
 
+  // From the apply thread, on every member.
+  void OnApplied();
+
+  runtime::Turns& turns();
   StatementJobs& statement_jobs();
   StatementTurns& statement_turns();
   Searches& searches();

@@ -4,9 +4,9 @@
 #include <limits>
 #include <set>
 
+#include "base/on_ticks.h"
 #include "command/counters.h"
 #include "command/cursors/change_streams.h"
-#include "command/long_turn.h"
 #include "command/outcomes.h"
 #include "command/service.h"
 #include "command/transactions.h"
@@ -22,9 +22,6 @@ constexpr int64_t kUnlimited = std::numeric_limits<int64_t>::max();
 constexpr size_t kLeanBatchBytes = 16 << 10;
 // Copying this much takes about as long as examining a document.
 constexpr size_t kBytesPerTick = 8 << 10;
-// A getMore with more of either is a long read.
-constexpr int64_t kShortBatchDocuments = 1000;
-constexpr size_t kShortBatchBytes = 256 << 10;
 
 class ListStream : public query::Stream {
  public:
@@ -54,21 +51,20 @@ bool LacksRoom(const Call& call, size_t reply_bytes) {
 enum class Fill { kAll, kMore, kNoRoom };
 
 // Adds up to `count` documents to the reply's open array.
-// Only a getMore has a `turn`. It holds even its first document over if that lacks room.
-Fill FillBatch(Call& call, Cursor& cursor, int64_t count, bool may_shrink,
-               LongTurn* turn = nullptr) {
+// A getMore holds even its first document over if that lacks room.
+Fill FillBatch(Call& call, Cursor& cursor, int64_t count, bool may_shrink, bool is_first = true) {
   bson::Builder& reply = call.reply();
   const std::optional<bson::Document> held = std::exchange(cursor.held_over, std::nullopt);
   for (int64_t added = 0; added < count; ++added) {
-    if (turn != nullptr && call.op().is_before_gate() &&
-        (added >= kShortBatchDocuments || reply.size() >= kShortBatchBytes) && !turn->TryPass()) {
-      break;  // The client need not wait for the rest.
+    if (!runtime::Turn::TryHolding(reply.size())) {
+      if (may_shrink) break;  // The client need not wait for the rest.
+      Operation::Gate::Current()->BeforeHolding(reply.size());
     }
     const auto document = added == 0 && held ? held->view() : cursor.stream->Next(call.op());
     if (!document) return Fill::kAll;
     const size_t size = reply.size() + document->bytes().size();
     const bool lean = LacksRoom(call, size);
-    if (lean && turn == nullptr && (added == 0 || !may_shrink)) throw wire::NoRoomError();
+    if (lean && is_first && (added == 0 || !may_shrink)) throw wire::NoRoomError();
     if (lean || (added > 0 && size > bson::kMaxDocumentBytes)) {
       cursor.held_over.emplace(*document);
       return added == 0 ? Fill::kNoRoom : Fill::kMore;
@@ -89,14 +85,14 @@ Fill NextBatch(Call& call, Cursor& cursor) {
   if (cursor.transaction && cursor.transaction != call.request().txn_number) {
     Fail(kTransactionEnded, "the cursor's transaction has ended");
   }
-  // It may end while this request waits for a thread, or for its turn.
+  // It may end while this request waits for its turns.
   const auto check_transaction = [&cursor] {
     if (!cursor.stream || (cursor.transaction_ended && cursor.transaction_ended())) {
       Fail(Code::kNoSuchTransaction, "the cursor's transaction has been aborted");
     }
   };
   check_transaction();
-  LongTurn turn(call, call.service().cursor_pool(), check_transaction);
+  const OnTicks watch(check_transaction);
   const Clock::time_point began = call.started();
   if (cursor.time_left) {
     call.op().set_deadline(std::min(call.op().deadline(), began + *cursor.time_left));
@@ -104,7 +100,7 @@ Fill NextBatch(Call& call, Cursor& cursor) {
   call.set_position(cursor.position);
   call.reply().Open("cursor").OpenArray("nextBatch");
   const int64_t size = call.arguments().Count("batchSize").value_or(0);
-  const Fill fill = FillBatch(call, cursor, size == 0 ? kUnlimited : size, true, &turn);
+  const Fill fill = FillBatch(call, cursor, size == 0 ? kUnlimited : size, true, false);
   if (cursor.time_left) *cursor.time_left -= Clock::now() - began;
   return fill;
 }
@@ -115,8 +111,8 @@ void GetMore(Call& call) {
   }
   // A stream cannot go on after it was cut short, so there is no first try on the network thread.
   if (call.op().is_inline()) {
-    call.CheckRoom(call.service().query_pool());  // Each that waits there has a thread.
-    return call.RunIn(call.service().cursor_pool(), GetMore);
+    call.op().set_tenant(call.service().cursors().TenantOf(ToInteger(call.request().body.front())));
+    return call.RunIn(call.service().query_pool(), GetMore);
   }
   counters::get_mores.Add();
   const Request& request = call.request();
@@ -200,6 +196,7 @@ void ReplyWithCursor(Call& call, std::string_view ns, std::unique_ptr<query::Str
   const Fill fill = FillBatch(call, cursor, first.size.value_or(kDefaultFirstBatch), !first.only);
   if (fill == Fill::kAll || first.only) return EndCursorField(call, 0, ns);
   cursor.ns = ns;
+  cursor.tenant = call.op().tenant();
   cursor.owner = call.owner();
   cursor.rights = call.required();
   cursor.session = call.request().session;

@@ -117,6 +117,12 @@ void Cursors::Return(int64_t id, Cursor& cursor) {
   entry.last_used = Clock::now();
 }
 
+std::shared_ptr<Tenant> Cursors::TenantOf(int64_t id) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = entries_.find(id);
+  return found == entries_.end() ? nullptr : found->second.cursor->tenant;
+}
+
 bool Cursors::IsChangeStream(int64_t id) const {
   const std::lock_guard lock(mutex_);
   const auto found = entries_.find(id);

@@ -38,6 +38,7 @@ struct Cursor {
   std::function<bool()> transaction_ended;  // Then Expire frees its stream.
   size_t branch_bytes = 0;                  // Of those writes. The transaction goes on with a copy.
   Position position = 0;
+  std::shared_ptr<Tenant> tenant;
   bool patient = false;  // noCursorTimeout: it may idle as long as a session does.
 
   // These belong to the request that has it.
@@ -73,6 +74,7 @@ class Cursors {
   void Return(int64_t id, Cursor& cursor);
 
   bool IsChangeStream(int64_t id) const;
+  std::shared_ptr<Tenant> TenantOf(int64_t id) const;
   // Whether it is open, and not borrowed.
   bool IsIdle(int64_t id) const;
 

@@ -11,7 +11,7 @@
 namespace underway::command {
 namespace {
 
-constexpr std::chrono::seconds kLongWait{5};  // For a pool's thread.
+constexpr std::chrono::seconds kLongWait{5};  // For a thread, or for turns.
 // Then it tries again: its build may wait for a turn that only a serving member gets.
 constexpr std::chrono::seconds kLongestAside{60};
 // A driver still sends the reads that were waiting for a connection when it heard the news.
@@ -57,7 +57,7 @@ bool ReadRelief::OthersCanDoBetter() const {
 bool ReadRelief::ReadsWait(Clock::time_point now) const {
   bool wait = false;
   service_.ForEachCall([&](int32_t /*operation_id*/, Call& call) {
-    wait |= AnyMemberWillDo(call) && call.QueuedSince() <= now - kLongWait;
+    wait |= AnyMemberWillDo(call) && call.Waited(now) >= kLongWait;
   });
   return wait;
 }
@@ -66,7 +66,7 @@ void ReadRelief::TurnReadsAway(Clock::time_point now) {
   if (service_.topology().Current()->advertised()) return;
   announcement_.Make(now);
   service_.ForEachCall([&](int32_t /*operation_id*/, Call& call) {
-    const bool waits_long = call.QueuedSince() <= now - kLongWait;
+    const bool waits_long = call.Waited(now) >= kLongWait;
     if (AnyMemberWillDo(call) && announcement_.TurnsAway(call.started(), waits_long)) {
       call.TurnAway();
     }

@@ -177,8 +177,9 @@ void ModifyChecked(Call& call) {
   if (arguments.Has("viewOn") || arguments.Has("pipeline")) {
     Fail(Code::kInvalidOptions, "{} is not a view", ns);
   }
-  catalog::SetOptions options{ns, ParseKeepsImages(call), ParseValidation(call)};
-  if (options.keeps_images || options.validation) {
+  catalog::SetOptions options{ns, ParseKeepsImages(call), ParseValidation(call),
+                              ParseTenantField(call)};
+  if (options.keeps_images || options.validation || options.tenant_field) {
     if (arguments.Has("index") || arguments.Flag("dryRun")) {
       Fail(Code::kInvalidOptions, "a collMod of a collection's options takes no index or dryRun");
     }
@@ -197,7 +198,7 @@ std::vector<Command> CollModCommands() {
            Kind::kChange,
            Need::kAdmin,
            {"index", "dryRun", "validator", "validationLevel", "validationAction", "viewOn",
-            "pipeline", "changeStreamPreAndPostImages"}}};
+            "pipeline", "changeStreamPreAndPostImages", "tenantField"}}};
 }
 
 }  // namespace underway::command

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/set_version.h"
+#include "catalog/change.h"
 #include "collation/spec.h"
 #include "expr/caseless_ranges.h"
 #include "expr/regex.h"
@@ -60,6 +62,20 @@ std::optional<bson::Document> ParseValidation(const Call& call) {
 const collation::Collator* ParseCollation(const Call& call) {
   return collation::Parse(call.arguments().Document("collation"));
 }
+
+std::optional<std::string> ParseTenantField(const Call& call) {
+  const auto field = call.arguments().Optional("tenantField", bson::ToString);
+  if (!field) return std::nullopt;
+  if (!field->empty() && !IsTenantField(*field)) {
+    Fail(Code::kInvalidOptions, "tenantField needs a field, such as 'firm', not '{}'", *field);
+  }
+  if (!call.member().replica().AllMembersRead(kSetVersion9)) {
+    Fail(Code::kInvalidOptions, "tenantField needs release 0.7.0 on every member");
+  }
+  return std::string(*field);
+}
+
+bool IsTenantField(std::string_view path) { return IsText(path) && catalog::IsPlainPath(path); }
 
 std::optional<bool> ParseKeepsImages(const Call& call) {
   constexpr std::string_view kName = "changeStreamPreAndPostImages";

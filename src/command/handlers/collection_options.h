@@ -17,6 +17,10 @@ void CheckValidator(Call& call);
 // Those of `validator`, `validationLevel` and `validationAction` that the command has, if any.
 std::optional<bson::Document> ParseValidation(const Call& call);
 
+// `tenantField`. It is empty for none.
+std::optional<std::string> ParseTenantField(const Call& call);
+bool IsTenantField(std::string_view path);
+
 // `changeStreamPreAndPostImages`.
 std::optional<bool> ParseKeepsImages(const Call& call);
 

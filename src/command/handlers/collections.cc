@@ -22,8 +22,9 @@
 namespace underway::command {
 namespace {
 
-// A dump holds a collection's options, and mongorestore sends them with `create`. The format is in
-// a comment there, which MongoDB ignores, so that the dump restores into that too.
+// A dump holds a collection's options, and mongorestore sends them with `create`. The format and
+// the tenant field are in a comment there, which MongoDB ignores, so that the dump restores into
+// that too.
 constexpr std::string_view kFormatInComment = "underwayFormat";
 
 bson::View DumpedFormat(bson::View create) {
@@ -31,6 +32,15 @@ bson::View DumpedFormat(bson::View create) {
   if (!comment.is(bson::Type::kDocument)) return {};
   return bson::Optional(comment.AsView(), kFormatInComment, bson::ToDocument)
       .value_or(bson::View());
+}
+
+// A set that cannot have one yet restores the dump without it.
+std::string DumpedTenantField(const Call& call) {
+  const auto field =
+      bson::Optional(DumpedFormat(call.request().body), "tenantField", bson::ToString);
+  const bool usable =
+      field && IsTenantField(*field) && call.member().replica().AllMembersRead(kSetVersion9);
+  return usable ? std::string(*field) : "";
 }
 
 void CreateChecked(Call& call) {
@@ -51,6 +61,7 @@ void CreateChecked(Call& call) {
   catalog::CreateCollection change{.ns = call.request().Namespace(), .collator = collator};
   change.keeps_images = ParseKeepsImages(call);
   change.validation = ParseValidation(call);
+  change.tenant_field = ParseTenantField(call).value_or(DumpedTenantField(call));
   if (arguments.Has("storageFormat") || arguments.Has("clusterBy")) {
     change.format = ParseFormat(call, arguments["storageFormat"]);
   } else if (const bson::View dumped = DumpedFormat(call.request().body); !dumped.empty()) {
@@ -112,12 +123,15 @@ bson::Document DescribeCollection(const store::CollectionView& collection, uint6
   bson::Builder out;
   out.Add("name", CollectionOf(collection.definition().ns)).Add("type", "collection");
   out.Open("options").AddAll(write::CollectionOptions(collection.definition()));
+  const std::string& tenant_field = collection.definition().tenant_field;
   if (const catalog::Format& format = collection.definition().format;
-      format != catalog::Format() || format != by_default) {
+      format != catalog::Format() || format != by_default || !tenant_field.empty()) {
     AddFormat(out.Open("comment").Open(kFormatInComment), format);
+    if (!tenant_field.empty()) out.Add("tenantField", tenant_field);
     out.Close().Close();
   }
   out.Close().Open("info").Add("readOnly", false);
+  if (!tenant_field.empty()) out.Add("tenantField", tenant_field);
   if (catalog::UnfinishedOutput::Parse(CollectionOf(collection.definition().ns))) {
     out.Add("unfinishedOutput", collection.definition().output_owner != 0);
   }
@@ -225,8 +239,8 @@ std::vector<Command> CollectionCommands() {
        Kind::kChange,
        Need::kWrite,
        {"idIndex", "storageFormat", "clusterBy", "validator", "validationLevel", "validationAction",
-        "viewOn", "pipeline", "collation", "changeStreamPreAndPostImages", "flags", "storageEngine",
-        "indexOptionDefaults"}},
+        "viewOn", "pipeline", "collation", "changeStreamPreAndPostImages", "tenantField", "flags",
+        "storageEngine", "indexOptionDefaults"}},
       // No collection is temporary, so stayTemp changes nothing.
       {"renameCollection",
        Rename,

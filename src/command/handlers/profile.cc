@@ -1,4 +1,4 @@
-// What queries cost on this member, and the threshold of its log of slow ones.
+// What queries and firms cost on this member, and the threshold of its log of slow requests.
 #include "query/profile.h"
 
 #include "collation/spec.h"
@@ -11,6 +11,7 @@ namespace underway::command {
 namespace {
 
 constexpr int64_t kDefaultShapes = 100;
+constexpr int64_t kDefaultFirms = 100;
 constexpr size_t kMaxReplyBytes = 8 << 20;
 
 // Paths are whatever bytes a client sent, and drivers refuse a reply that is not UTF-8.
@@ -94,6 +95,26 @@ void ListQueryShapes(Call& call) {
   reply.Close();
 }
 
+// A user sees the firms of the databases that it may read.
+void ListFirms(Call& call) {
+  if (call.op().is_inline()) return call.RunIn(call.service().status_pool(), ListFirms);
+  int64_t left = call.arguments().Count("limit").value_or(kDefaultFirms);
+  const Tenants& tenants = call.service().tenants();
+  std::vector<Tenants::Listed> firms = tenants.List();
+  std::ranges::sort(firms, std::greater(), [](const auto& firm) { return firm.cost.time; });
+  bson::Builder& reply = call.reply();
+  reply.Add("millis", (Clock::now() - tenants.since()) / std::chrono::milliseconds(1));
+  reply.Add("hasTenantField", !call.snapshot()->catalog().tenanted.empty()).OpenArray("firms");
+  for (const auto& [tenant, cost] : firms) {
+    if (!call.Allows(auth::Level::kRead, tenant->database)) continue;
+    if (left-- == 0) break;
+    reply.PushOpen().Add("db", tenant->database).AddAll(bson::View(tenant->value));
+    reply.Add("micros", cost.time / std::chrono::microseconds(1)).Add("reads", cost.reads);
+    reply.Add("writes", cost.writes).Close();
+  }
+  reply.Close();
+}
+
 // As in MongoDB, the threshold is the whole member's, whichever database the command runs in.
 void Profile(Call& call) {
   const int64_t level = ToInteger(call.request().body.front());
@@ -116,6 +137,7 @@ std::vector<Command> ProfileCommands() {
        {"limit", "ns"},
        "",
        kOnAdmin},
+      {"listFirms", ListFirms, Kind::kLocal, Need::kLogin, {"limit"}, "", kOnAdmin},
       {"profile", Profile, Kind::kLocal, Need::kLogin, {"slowms"}},
   };
 }

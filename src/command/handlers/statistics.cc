@@ -102,7 +102,7 @@ void ServerStatus(Call& call) {
   topology->AddRole(reply.Open("repl").Add("ismaster", topology->primary), "isWritablePrimary");
   reply.Close().Open("metrics").Open("cursor").Add("timedOut", service.cursors().timed_out());
   reply.Open("open").Add("total", service.cursors().open()).Close().Close().Close();
-  reply.Open("queues").Add("longRequests", service.query_pool().queued());
+  reply.Open("queues").Add("longRequests", service.WaitingLongRequests());
   reply.Add("checks", service.check_pool().queued());
   reply.Add("bufferedBytes", service.server().shared().buffered_bytes.load()).Close();
 }

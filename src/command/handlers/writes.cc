@@ -359,6 +359,7 @@ void ProjectImage(Call& call, std::optional<bson::Document> image, Next next) {
     };
     return call.service().query_pool().Post(
         [&call, image = std::move(image), resume = call.Await<Projected>(back)] {
+          const runtime::Turn turn(call.service().turns(), {call.client_id(), call.op().tenant()});
           resume(TryProjection(call, image, call.op()));
         });
   }

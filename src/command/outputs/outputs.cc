@@ -73,6 +73,7 @@ bson::Document Inheritance(const catalog::Collection* collection,
   bson::Builder out;
   out.Push(collection->validation)
       .Push(collection->keeps_images)
+      .Push(collection->tenant_field)
       .Push(collection->format.cluster_by);
   for (const catalog::Index& index : collection->indexes) {
     if (index.state != catalog::IndexState::kCommitted) {
@@ -125,9 +126,10 @@ void Out(const Task& task, OutputWriter& writer) {
   const catalog::Format by_default = before.default_format;
   const bson::Document inherited = Inheritance(old, by_default);
   const std::string ns = writer.CreateUnfinished(
-      old != nullptr ? catalog::CreateCollection{task.into, old->format, old->keeps_images,
-                                                 old->validation, old->collator}
-                     : catalog::CreateCollection{task.into});
+      old != nullptr
+          ? catalog::CreateCollection{task.into, old->format, old->keeps_images, old->validation,
+                                      old->collator, 0, old->tenant_field}
+          : catalog::CreateCollection{task.into});
   absl::Cleanup drop = [&] { DropUnfinished(writer.member(), ns); };
   const auto id_in = [ns](const catalog::Catalog& catalog) {
     if (const catalog::Collection* collection = catalog.Find(ns)) return collection->id;
@@ -334,9 +336,11 @@ void Outputs::Run(Call& call) {
         Answer(call, from, writer->position());
       });
   call.Own(task);
-  const auto run = [queued = std::weak_ptr(task), writer, done] {
+  const auto run = [this, queued = std::weak_ptr(task), writer, done, client = call.client_id(),
+                    tenant = call.op().tenant()] {
     const std::shared_ptr<Task> task = queued.lock();
     if (!task) return;
+    const runtime::Turn turn(member_.writer().turns(), {client, tenant});
     const std::optional<Error> error =
         Perform(*writer, [&] { task->merges ? Merge(*task, *writer) : Out(*task, *writer); });
     writer->Abort();

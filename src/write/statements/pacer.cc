@@ -1,6 +1,10 @@
 #include "write/statements/pacer.h"
 
 #include <algorithm>
+#include <future>
+
+#include "base/metrics.h"
+#include "write/services.h"
 
 namespace underway::write {
 namespace {
@@ -10,12 +14,16 @@ using namespace std::chrono_literals;
 constexpr auto kRecent = 250ms;
 constexpr auto kNoteInterval = 10ms;  // Keeps the cache line shared.
 
-// The weight in flight.
+// The weight in flight, or being evaluated.
 constexpr size_t kLeastWindow = 2 * Pacer::kShortEntry;
 constexpr size_t kGreatestWindow = 8 << 20;
-// Members far apart get the window that this rate needs. It goes by the quickest round, which a
-// queue cannot lengthen, so a slow disk or link is never given more.
+// Members far apart get the window that this rate needs. It goes by the quickest round, and only
+// an entry that was alone can lengthen that. So a slow disk or link is never given more.
 constexpr size_t kWeightPerMicrosecond = 32;
+constexpr size_t kRoundsKept = 16;
+
+metrics::Counter window_waits("underway_large_write_waits_total",
+                              "Times that a large write waited for room in the log.");
 
 }  // namespace
 
@@ -28,24 +36,122 @@ bool SmallRequests::Recent() const {
   return Clock::now() - last_seen_.load(std::memory_order_relaxed) < kRecent;
 }
 
-void Pacer::Logged(Position position, size_t weight) {
-  unapplied_.push_back({position, weight, Clock::now()});
+size_t Window::Size(bool yields) const {
+  if (!yields) return kGreatestWindow;
+  const Clock::duration quickest = rounds_.empty() ? 0s : std::ranges::min(rounds_);
+  return std::clamp<size_t>(quickest / 1us * kWeightPerMicrosecond, kLeastWindow, kGreatestWindow);
+}
+
+bool Window::TryGrant(Clock::time_point now, bool yields) {
+  while (!grants_.empty() && grants_.front() + kGrantLasts <= now) grants_.pop_front();
+  const size_t granted = yields ? grants_.size() * Pacer::kShortEntry : 0;
+  if (in_flight_ + granted >= Size(yields)) return false;
+  if (yields) grants_.push_back(now);
+  return true;
+}
+
+Window::Entry Window::Log(Clock::time_point now, size_t weight, bool granted) {
+  if (granted && !grants_.empty()) grants_.pop_front();
+  const bool alone = in_flight_ == 0;
   in_flight_ += weight;
+  return {weight, now, alone && weight < 2 * Pacer::kShortEntry};
 }
 
-std::optional<Position> Pacer::Blocker(Position applied, size_t shares) {
-  for (; !unapplied_.empty() && unapplied_.front().position <= applied; unapplied_.pop_front()) {
-    const Clock::duration round = Clock::now() - unapplied_.front().logged;
-    quickest_ = std::min(quickest_.value_or(round), round);
-    in_flight_ -= unapplied_.front().weight;
+void Window::OnApplied(Clock::time_point now, const Entry& entry) {
+  in_flight_ -= entry.weight;
+  const Clock::duration round = now - entry.logged;
+  if (!entry.alone && !rounds_.empty() && round >= std::ranges::min(rounds_)) return;
+  rounds_.push_back(round);
+  if (rounds_.size() > kRoundsKept) rounds_.pop_front();
+}
+
+// While any waits, an entry is in flight or an alarm is set, and either calls this again.
+void Pacers::Grant(std::unique_lock<std::mutex> lock) {
+  const Clock::time_point now = Clock::now();
+  const bool yields = services_.small_requests.Recent();
+  std::vector<Done> woken;
+  while (order_.waiting() != 0 && window_.TryGrant(now, yields)) {
+    auto& first = static_cast<Pacer&>(*order_.First());
+    order_.EndWait(first);
+    first.granted_ = true;
+    woken.push_back(std::exchange(first.then_, nullptr));
   }
-  if (in_flight_ < std::min(Window() * shares, kGreatestWindow)) return std::nullopt;
-  return unapplied_.front().position;
+  const bool sets_alarm =
+      order_.waiting() != 0 && window_.has_grants() && !std::exchange(has_alarm_, true);
+  lock.unlock();
+  for (const Done& then : woken) then(std::nullopt);
+  if (!sets_alarm) return;
+  services_.timer.After(Window::kGrantLasts, [this] {
+    std::unique_lock again(mutex_);
+    has_alarm_ = false;
+    services_.timer.stopped() ? FailAll(std::move(again), NotPrimaryError())
+                              : Grant(std::move(again));
+  });
 }
 
-size_t Pacer::Window() const {
-  if (!Yields()) return kGreatestWindow;
-  return std::max<size_t>(kLeastWindow, quickest_.value_or(0s) / 1us * kWeightPerMicrosecond);
+void Pacers::FailAll(std::unique_lock<std::mutex> lock, const Error& error) {
+  std::vector<Done> woken;
+  while (auto* const first = static_cast<Pacer*>(order_.First())) {
+    order_.EndWait(*first);
+    woken.push_back(std::exchange(first->then_, nullptr));
+  }
+  lock.unlock();
+  for (const Done& then : woken) then(error);
+}
+
+Pacer::Pacer(Services& services, ClientId client) : all_(services.pacers) {
+  const std::lock_guard lock(all_.mutex_);
+  all_.order_.Join(*this, client);
+}
+
+Pacer::~Pacer() {
+  const std::lock_guard lock(all_.mutex_);
+  all_.order_.Leave(*this);
+}
+
+size_t Pacer::EntryWeight() const {
+  return !hurried_ && all_.services_.small_requests.Recent() ? kShortEntry : kLongEntry;
+}
+
+bool Pacer::TryEnter() {
+  const std::lock_guard lock(all_.mutex_);
+  if (granted_) return true;
+  const bool yields = !hurried_ && all_.services_.small_requests.Recent();
+  if (all_.order_.waiting() != 0 && !hurried_) return false;
+  return granted_ = all_.window_.TryGrant(Clock::now(), yields);
+}
+
+void Pacer::RequireRoom() {
+  if (!TryEnter()) throw Wait{.reason = "the set is overloaded", .pacer = this};
+}
+
+void Pacer::Enter() {
+  if (TryEnter()) return;
+  const auto ended = std::make_shared<std::promise<std::optional<Error>>>();
+  Await([ended](const auto& error) { ended->set_value(error); });
+  if (const auto error = ended->get_future().get()) throw Error(*error);
+}
+
+void Pacer::Await(Done then) {
+  window_waits.Add();
+  std::unique_lock lock(all_.mutex_);
+  then_ = std::move(then);
+  all_.order_.Wait(*this);
+  all_.Grant(std::move(lock));
+}
+
+void Pacer::Logged(Term term, Position position, size_t weight) {
+  std::unique_lock lock(all_.mutex_);
+  const Window::Entry entry =
+      all_.window_.Log(Clock::now(), weight, std::exchange(granted_, false));
+  all_.order_.Charge(*this, std::chrono::nanoseconds(weight * 1000 / kWeightPerMicrosecond));
+  all_.Grant(std::move(lock));
+  all_.services_.replica.AwaitCommitted(
+      term, position, [&all = all_, entry](const std::optional<Error>& error) {
+        std::unique_lock again(all.mutex_);
+        error ? all.window_.OnLost(entry) : all.window_.OnApplied(Clock::now(), entry);
+        error ? all.FailAll(std::move(again), *error) : all.Grant(std::move(again));
+      });
 }
 
 }  // namespace underway::write

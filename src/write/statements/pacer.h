@@ -1,17 +1,27 @@
-// Keeps a large request from filling the log ahead of small ones.
+// Keeps large requests from filling the log ahead of small ones.
 //
 // Whatever is logged must be sent, synced and applied before anything after it. So while small
-// requests are about, a large one logs short entries and keeps only a few in flight.
+// requests are about, large ones log short entries, and all of them together keep only a few in
+// flight. They wait for room before they evaluate an entry, and get it in a FairOrder by weight.
 #pragma once
 
 #include <algorithm>
 #include <atomic>
 #include <deque>
+#include <mutex>
 #include <optional>
+#include <vector>
 
+#include "base/error.h"
 #include "base/types.h"
+#include "runtime/fair_order.h"
 
 namespace underway::write {
+
+struct Services;
+
+// Statements that run as jobs outlive their clients, and have one share among them.
+inline constexpr ClientId kStatementJobs = 0;
 
 // What an entry costs the members, in bytes: each document also takes keys and index entries.
 inline size_t Weight(size_t bytes, size_t documents) { return bytes + 512 * documents; }
@@ -32,37 +42,92 @@ class SmallRequests {
   std::atomic<Clock::time_point> last_seen_{};
 };
 
+// The weight that large writes have in flight, and whether there is room for more.
+//
+// Invariant: a grant counts as an entry until that is logged, or for a few milliseconds. So one
+// that is slow to evaluate, or never logs, holds up nobody. No clock; not thread-safe.
+class Window {
+ public:
+  static constexpr Clock::duration kGrantLasts = std::chrono::milliseconds(4);
+
+  struct Entry {
+    size_t weight = 0;
+    Clock::time_point logged;
+    bool alone = false;  // No other was in flight then.
+  };
+
+  // `yields` is whether small requests are about.
+  bool TryGrant(Clock::time_point now, bool yields);
+  Entry Log(Clock::time_point now, size_t weight, bool granted);
+  void OnApplied(Clock::time_point now, const Entry& entry);
+  void OnLost(const Entry& entry) { in_flight_ -= entry.weight; }
+
+  bool has_grants() const { return !grants_.empty(); }
+
+ private:
+  size_t Size(bool yields) const;
+
+  size_t in_flight_ = 0;
+  std::deque<Clock::time_point> grants_;
+  std::deque<Clock::duration>
+      rounds_;  // From logging to applying: the last that tell of the links.
+};
+
+class Pacer;
+
+// The one window of a member, with those who wait for it. Thread-safe.
+class Pacers {
+ public:
+  explicit Pacers(Services& services) : services_(services) {}
+
+ private:
+  friend class Pacer;
+
+  // Each lets go of the lock.
+  void Grant(std::unique_lock<std::mutex> lock);
+  void FailAll(std::unique_lock<std::mutex> lock, const Error& error);
+
+  Services& services_;
+  std::mutex mutex_;  // Guards the rest, and each Pacer's wait.
+  Window window_;
+  runtime::FairOrder order_;
+  bool has_alarm_ = false;
+};
+
 // Of one request.
-class Pacer {
+class Pacer : runtime::FairOrder::Member {
  public:
   // The weight of an entry, beside small requests and alone.
   static constexpr size_t kShortEntry = 64 << 10;
   static constexpr size_t kLongEntry = 512 << 10;
 
-  explicit Pacer(const SmallRequests& small_requests) : small_requests_(small_requests) {}
+  Pacer(Services& services, ClientId client);
+  ~Pacer();
+  Pacer(const Pacer&) = delete;
+  Pacer& operator=(const Pacer&) = delete;
 
-  size_t EntryWeight() const { return Yields() ? kShortEntry : kLongEntry; }
-  // From now on it goes as if alone, since others wait for it to end.
+  size_t EntryWeight() const;
+  // From now on it waits for no room, since others wait for it to end.
   void Hurry() { hurried_ = true; }
-  void Logged(Position position, size_t weight);
-  // The position to await before logging more, if any. It moves faster for each of `shares`.
-  std::optional<Position> Blocker(Position applied, size_t shares = 1);
+
+  // Whether it may log an entry. If not, Await may follow.
+  bool TryEnter();
+  // The same, but throws a Wait that ends with its turn.
+  void RequireRoom();
+  // The same, but blocks until then.
+  void Enter();
+  // Runs `then` once TryEnter will pass, or with the error of an entry that did not commit. That
+  // must keep the Pacer alive.
+  void Await(Done then);
+  void Logged(Term term, Position position, size_t weight);
 
  private:
-  struct InFlight {
-    Position position;
-    size_t weight;
-    Clock::time_point logged;
-  };
+  friend class Pacers;
 
-  bool Yields() const { return !hurried_ && small_requests_.Recent(); }
-  size_t Window() const;
-
-  const SmallRequests& small_requests_;
+  Pacers& all_;
   bool hurried_ = false;
-  std::deque<InFlight> unapplied_;
-  size_t in_flight_ = 0;
-  std::optional<Clock::duration> quickest_;  // From logging an entry to seeing it applied.
+  bool granted_ = false;  // And it has not logged since.
+  Done then_;
 };
 
 }  // namespace underway::write

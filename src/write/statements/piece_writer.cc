@@ -1,7 +1,5 @@
 #include "write/statements/piece_writer.h"
 
-#include <future>
-
 #include "base/logging.h"
 
 namespace underway::write {
@@ -41,13 +39,14 @@ void DropStrayPieces(Services& services) {
   });
 }
 
-PieceWriter::PieceWriter(Services& services, const Basis& basis, Operation& operation)
+PieceWriter::PieceWriter(Services& services, const Basis& basis, Operation& operation,
+                         ClientId client)
     : services_(services),
       term_(basis.term),
       collection_(basis.collection()),
       ns_(basis.ns),
       operation_(operation),
-      pacer_(services.small_requests),
+      pacer_(services, client),
       items_(FreedIn(services.pool)) {
   ++services_.piece_writers;
 }
@@ -101,7 +100,7 @@ void PieceWriter::Send() {
     rest.remove_prefix(bytes.size());
     const effect::Piece piece{collection_, pieces_, rest.size(), bytes};
     const Position position = services_.sequencer.Log(term_, effect::Encode({.body = piece}));
-    pacer_.Logged(position, weight * bytes.size() / part.size());
+    pacer_.Logged(term_, position, weight * bytes.size() / part.size());
     if (pieces_++ == 0) first_piece_ = position;
   }
 }
@@ -114,13 +113,12 @@ void PieceWriter::AwaitRoom() {
                           .grows = true};
   if (auto refusal = RefusalFor(to_come, {.writes = replica.majority_room().reported().deletes}))
     throw Error(*refusal);
-  while (const auto position =
-             pacer_.Blocker(replica.applied(), 1 + services_.large_pool.queued())) {
-    const auto ended = std::make_shared<std::promise<std::optional<Error>>>();
-    replica.AwaitCommitted(term_, *position,
-                           [ended](const auto& error) { ended->set_value(error); });
-    if (const auto error = ended->get_future().get()) throw Error(*error);
-  }
+  pacer_.Enter();
+}
+
+void PieceWriter::Committed(Position position) {
+  pieces_ = 0;
+  services_.settling.OnCommit(position, writes_);
 }
 
 void PieceWriter::Conclude(effect::Writes& writes, Batch& batch) const {

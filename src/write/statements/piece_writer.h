@@ -25,7 +25,7 @@ void DropStrayPieces(Services& services);
 
 class PieceWriter {
  public:
-  PieceWriter(Services& services, const Basis& basis, Operation& operation);
+  PieceWriter(Services& services, const Basis& basis, Operation& operation, ClientId client);
   // Tells the members to drop the pieces, unless they were committed.
   ~PieceWriter();
   PieceWriter(const PieceWriter&) = delete;
@@ -43,7 +43,7 @@ class PieceWriter {
 
   // Makes `writes` and its `batch` the commit. More pieces may follow if that is not accepted.
   void Conclude(effect::Writes& writes, Batch& batch) const;
-  void Committed() { pieces_ = 0; }
+  void Committed(Position position);
 
  private:
   void Remember(const std::string& slot, std::string_view value);

@@ -94,6 +94,7 @@ void PipelineReader::State::FailWith(const Error& failure) {
 }
 
 void PipelineReader::State::Run() {
+  const runtime::Turn turn(services.turns, {kStatementJobs});
   operation.MarkRefusable();
   operation.SetInline(false);
   const Operation::Scope scope(operation);

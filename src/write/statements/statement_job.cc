@@ -78,7 +78,7 @@ StatementJob::StatementJob(Services& services, Term term, StatementDefinition de
       id_(progress_.id),
       turn_(std::move(turn)),
       batch_limit_(kBatchDocuments),
-      pacer_(services.small_requests) {
+      pacer_(services, kStatementJobs) {
   if (!progress_.merge) return;
   merge_.emplace(services_, definition_);
   turn_->set_paused(progress_.paused);
@@ -122,11 +122,13 @@ void StatementJob::Run() {
   if (const std::lock_guard lock(mutex_); !stop_) operation_.Revive();
   if (services_.replica.WritableTerm() != term_) return End(NotPrimaryError(), progress_, 0);
   try {
+    const runtime::Turn turn(services_.turns, {kStatementJobs});
     operation_.SetInline(false);
     const Operation::Scope scope(operation_);
     while (!progress_.finished_ms) Step();
   } catch (const Wait& wait) {
     NoteWait(wait.reason);
+    if (wait.pacer != nullptr) return pacer_.Await(ToRunAgain());
     return wait.position != 0 ? RunAfter(wait.position) : RunAfter(kWaitPause);
   } catch (const Error& error) {
     if (services_.replica.WritableTerm() != term_) return End(NotPrimaryError(), progress_, 0);
@@ -150,13 +152,16 @@ void StatementJob::Run() {
                     });
 }
 
+Done StatementJob::ToRunAgain() {
+  return [self = shared_from_this()](const std::optional<Error>& error) {
+    // The wait fails on a full disk too, where the term goes on.
+    if (error) return self->RunAfter(kWaitPause);
+    self->services_.pool.Post([self] { self->Run(); });
+  };
+}
+
 void StatementJob::RunAfter(Position position) {
-  services_.replica.AwaitCommitted(term_, position,
-                                   [self = shared_from_this()](const std::optional<Error>& error) {
-                                     // The wait fails on a full disk too, where the term goes on.
-                                     if (error) return self->RunAfter(kWaitPause);
-                                     self->services_.pool.Post([self] { self->Run(); });
-                                   });
+  services_.replica.AwaitCommitted(term_, position, ToRunAgain());
 }
 
 void StatementJob::RunAfter(Clock::duration pause) {
@@ -228,9 +233,7 @@ std::optional<Error> StatementJob::Attempt(const std::function<void()>& work) {
 void StatementJob::Step() {
   if (!operation_.killed()) {
     services_.sequencer.AwaitRoom(term_);
-    if (const auto position = pacer_.Blocker(services_.replica.applied())) {
-      throw Wait{*position, "the set is overloaded"};
-    }
+    pacer_.RequireRoom();
   }
   operation_.set_time(std::nullopt);  // Each batch asks anew, if it needs a date.
   if (LogControl()) return;
@@ -407,7 +410,7 @@ bool StatementJob::Log(Draft& draft, StatementProgress next) {
     return false;
   }
   batch_limit_ = std::min(batch_limit_ * 2, kBatchDocuments);
-  pacer_.Logged(sequenced.position, weight);
+  pacer_.Logged(term_, sequenced.position, weight);
   position_ = sequenced.position;
   progress_ = std::move(next);
   logged_at_ = Clock::now();

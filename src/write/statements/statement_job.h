@@ -60,6 +60,7 @@ class StatementJob : public std::enable_shared_from_this<StatementJob> {
 
  private:
   void Run();
+  Done ToRunAgain();
   void RunAfter(Position position);
   void RunAfter(Clock::duration pause);
   void NoteWait(std::string_view reason);

@@ -268,6 +268,7 @@ void Transactions::Task::OnLong() {
   const bool has_statements = work == &Transactions::RunStatements;
   Pool& pool =
       has_statements && request_.verb != Verb::kInsert ? services_.pool : services_.batches;
+  if (&pool == &services_.pool && TryPassingSearches()) return;
   outcome.overloaded = has_statements && request_.may_refuse && pool.Overloaded(request_.client);
   outcome.overloaded ? Finish(std::nullopt) : RunIn(pool);
 }

@@ -1,4 +1,4 @@
-"""A follower that lacks a committed index, and whose threads for long reads are all taken."""
+"""A follower that lacks a committed index, and where long reads must wait."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -7,7 +7,8 @@ from job_tools import BY_FIRM, Invoices
 from pymongo.errors import PyMongoError
 
 ENDLESS = {"$expr": {"$lt": [{"$sum": {"$range": [0, {"$add": [1_000_000, "$firm"]}]}}, 0]}}
-READERS = 8  # More than the member has threads for.
+READERS = 8  # Each holds much memory, and together they take every place for that.
+HEAVY = {"size": {"$size": {"$range": [0, 300_000]}}}
 
 
 def test_it_sends_its_readers_to_another_follower_for_as_long_as_there_is_one(make_set):
@@ -27,13 +28,18 @@ def test_it_sends_its_readers_to_another_follower_for_as_long_as_there_is_one(ma
         running = slow.client.admin.command("currentOp")["inprog"]
         return [each["opid"] for each in running if each.get("ns") == "shop.endless"]
 
-    direct = slow.new_client(readPreference="primaryPreferred").shop.endless
+    direct = [
+        slow.new_client(readPreference="primaryPreferred", appName=f"report{i}").shop.endless
+        for i in range(READERS)
+    ]
     reader = members.new_client(readPreference="secondary", server_selector=prefer_slow)
     wait_until(lambda: reader.admin.command("ping") and len(reader.secondaries) == 2)
 
     def read_and_look():
         try:
-            found = list(reader.shop.invoices.find({"firm": 3}, max_time_ms=TIMEOUT * 500))
+            found = list(
+                reader.shop.invoices.find({"firm": 3}, let=HEAVY, max_time_ms=TIMEOUT * 500)
+            )
         except PyMongoError as error:  # For wait_until that would only mean "not yet".
             raise AssertionError(error) from error
         expected = [each for each in invoices.model.values() if each["firm"] == 3]
@@ -41,7 +47,7 @@ def test_it_sends_its_readers_to_another_follower_for_as_long_as_there_is_one(ma
         return slow.role() is None
 
     with ThreadPoolExecutor(READERS) as pool:
-        reads = [pool.submit(direct.find_one, ENDLESS) for _ in range(READERS)]
+        reads = [pool.submit(each.find_one, ENDLESS) for each in direct]
 
         def all_killed():
             for number in endless_reads():

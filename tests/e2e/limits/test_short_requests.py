@@ -23,6 +23,7 @@ SLOW = {
     }
 }
 NEVER = {"$expr": {"$lt": [{"$reduce": {**SLOW["$reduce"], "initialValue": "$_id"}}, 0]}}
+SLOW_FOR_N = {"$reduce": {**SLOW["$reduce"], "initialValue": "$n"}}
 
 
 @pytest.fixture(scope="module")
@@ -78,10 +79,30 @@ def test_a_backup_passes_long_reads(members, long_reads, tmp_path):
     underway("backup", tmp_path / "backup", "--uri", members.uri)
 
 
-def test_a_costly_batch_waits_for_its_turn_within_its_time_limit(shop, long_reads):
-    numbers = [{"$documents": [{}]}, {"$set": {"n": {"$range": [0, 50_000]}}}, {"$unwind": "$n"}]
-    with refused(TIME_LIMIT):
-        list(shop.aggregate([*numbers, {"$count": "n"}], batchSize=0, maxTimeMS=2000))
+def test_reads_of_any_length_end_beside_endless_ones(shop):
+    def endless():
+        shop.c.find_one(NEVER, hint="_id_", comment="long")
+
+    with running(shop.client, endless, 4 * THREADS):
+        for count in 1000, 50_000:
+            assert shop.c.count_documents({"_id": {"$lt": count}}) == count
+
+
+def test_a_batch_that_holds_much_waits_for_a_place_within_its_time_limit(shop):
+    numbers = [{"$documents": [{}]}, {"$set": {"n": {"$range": [0, 300_000]}}}, {"$unwind": "$n"}]
+    endless = [*numbers, {"$match": {"$expr": {"$lt": [{"$add": ["$n", SLOW_FOR_N]}, 0]}}}]
+
+    def waits():
+        try:
+            list(shop.aggregate([*numbers, {"$limit": 1}], batchSize=0, maxTimeMS=1000))
+        except pymongo.errors.ExecutionTimeout:
+            return True
+        return False
+
+    with running(shop.client, lambda: shop.aggregate(endless, comment="long"), THREADS):
+        wait_until(waits, "every place to be taken")
+        assert shop.c.count_documents({"_id": {"$lt": 1000}}) == 1000
+    wait_until(lambda: not waits(), "a free place")
 
 
 def test_small_batches_pass_long_statements(shop):
@@ -89,6 +110,8 @@ def test_small_batches_pass_long_statements(shop):
         shop.client, lambda: shop.c.delete_many(NEVER, hint="_id_", comment="long"), THREADS
     ):
         shop.lines.insert_many({"n": i} for i in range(100))
+        shop.lines.create_index("n")
+        assert shop.lines.update_many({"n": {"$gte": 0}}, {"$set": {"a": 1}}).modified_count == 100
         gridfs.GridFSBucket(shop).upload_from_stream("scan", bytes(300_000))
 
 

@@ -69,7 +69,7 @@ WHOLE_SET_COMMANDS = {
 }
 # They show no documents, or only what the user owns or may read.
 ANY_USER_COMMANDS = {
-    *("listQueryShapes", "profile", "renameCollection", "rolesInfo"),
+    *("listQueryShapes", "listFirms", "profile", "renameCollection", "rolesInfo"),
     *("commitTransaction", "abortTransaction", "killSessions"),
     *("getMore", "killCursors", "startSession", "refreshSessions", "endSessions", "killOp"),
     *("listDatabases", "listJobs", "controlJob", "usersInfo", "listCommands", "getLog"),

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from hammer import Hammer
 from harness import underway, wait_until
+from metered import Metered
 from pymongo import ReadPreference, ReturnDocument, UpdateOne
 from pymongo.errors import DuplicateKeyError, PyMongoError
 
@@ -283,3 +284,17 @@ def test_killed_leaders_leave_all_of_a_change_or_none(make_set):
     for name, stored in (("many", db.c.find_one()["round"]), ("huge", db.huge.find_one()["n"])):
         assert done[name].count(True) <= stored <= done[name].count(False)
     assert_members_agree(members, db)
+
+
+def test_large_statements_in_a_row_never_settle_in_one_step(make_set):
+    member = Metered(make_set)
+    invoices = member.client.shop.invoices
+    for field in "firm", "a", "b":
+        invoices.create_index(field)
+    invoices.insert_many({"firm": i % 5, "a": i, "b": -i} for i in range(25_000))
+    invoices.insert_many({"firm": 5 + i % 5, "a": i, "b": -i} for i in range(6000))
+    for firm in range(5):
+        assert invoices.delete_many({"firm": firm}).deleted_count == 5000
+        assert invoices.delete_many({"firm": 5 + firm}).deleted_count == 1200
+    assert member["large_commits_total"] == 10
+    assert member["large_commit_forced_keys_total"] == 0

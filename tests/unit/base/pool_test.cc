@@ -53,22 +53,6 @@ TEST(Pool, CountsAsQueuedOnlyTheTasksThatHaveNoThread) {
   }
 }
 
-TEST(Pool, TriesToPostOnlyWhatGetsAThread) {
-  std::latch begun(2);
-  std::latch released(1);
-  Pool pool("helper", 2);
-  const auto hold = [&] {
-    begun.count_down();
-    released.wait();
-  };
-  pool.Post(hold);
-  EXPECT_TRUE(pool.TryPost(hold));
-  EXPECT_FALSE(pool.TryPost(hold));
-  begun.wait();
-  EXPECT_FALSE(pool.TryPost(hold));
-  released.count_down();
-}
-
 TEST(Pool, ParallelForRunsEveryPieceOnceEvenIfOneThrows) {
   Pool pool("helper", 3);
   for (int round = 0; round < 200; ++round) {
