@@ -41,8 +41,7 @@ class UpkeepCollectorFactory : public rocksdb::TablePropertiesCollectorFactory {
       if (bytes_ >= kBytesPerYield) {
         bytes_ = 0;
         if (!task_) {
-          task_.emplace(scheduler_, priority_,
-                        runtime::Task::Options{.idles = scheduler_.owns_busy_cores()});
+          task_.emplace(scheduler_, priority_, runtime::Task::Options{.idles = scheduler_.busy()});
         }
         runtime::Yield();
       }

@@ -126,7 +126,6 @@ class Builder {
   // snapshot until the first barrier ends.
   bool needs_barrier_ = true;
   bool unflushed_ = false;            // It has put off its first barrier.
-  std::shared_ptr<void> head_start_;  // Until it waits for a flush.
   std::optional<Position> exact_at_;  // The merge yields exactly the index at this position.
   std::optional<uint64_t> buffered_at_freeze_;
   std::vector<uint64_t> catch_ups_;  // The records of each.

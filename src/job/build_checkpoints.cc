@@ -32,7 +32,6 @@ void Builder::Save(const Edit& edit) {
     const runtime::Task task(store_.scheduler(), runtime::Priority::kJob, env_.TaskOptions());
     if (state_.runs.WriteOut(files_)) pass_.reset();  // Its readers hold them too.
   }
-  head_start_.reset();
   std::string encoded = Record(edit);
   saver_.Wait();  // So that the last checkpoint's file is among the unnamed.
   if (!edit) flushed_mark_ = mark_;

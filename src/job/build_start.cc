@@ -4,7 +4,6 @@
 
 #include "base/logging.h"
 #include "job/build.h"
-#include "runtime/scheduler.h"
 #include "store/documents/cached_documents.h"
 
 namespace underway::job {
@@ -25,7 +24,6 @@ Builder::Builder(const Environment& env, const Work& work, SwitchTurn turn)
 
 void Builder::Start() {
   unflushed_ = MayHoldRuns();
-  if (unflushed_) head_start_ = store_.scheduler().GiveHeadStart();
   // Once this ends, the scan may read table files alone.
   if (state_.phase != Phase::kDrain && !unflushed_) saver_.Start();
   flushed_mark_ = mark_;

@@ -1,4 +1,4 @@
-// The one rule that ranks background work on the disk.
+// The one rule that ranks background work, on the cores and on the disk.
 //
 // Somebody waits for a job or a copy, and nobody for a flush or a compaction, until those fall so
 // far behind that writes must be slowed. So their shares start far below a job's, and grow with
@@ -14,14 +14,17 @@ namespace underway::runtime {
 
 // 0 if nothing is late, and 1 when writes are about to be slowed.
 struct Backlogs {
+  // Then no compaction should be put off.
+  bool CompactionsAreBehind() const { return compactions >= 0.5; }
+
   double flushes = 0;
   double compactions = 0;
   bool flush_is_awaited = false;  // As by a job, which lends it its share.
 };
 
 struct Share {
-  // Requests, the log and apply never wait. What they leave goes to the work that wants it, in
-  // proportion to this.
+  // Requests, the log and apply never wait. What they leave of the disk is divided in proportion
+  // to this. On the cores, the heavier work comes first.
   double weight = 1;
   // The part of the whole resource that it gets however little they leave.
   double floor = 0;

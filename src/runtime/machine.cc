@@ -56,7 +56,7 @@ std::vector<fs::path> Groups(const fs::path& root, const std::string& controller
   return groups;
 }
 
-int AllowedCores() {
+int CountCores() {
   // The kernel wants a bit for each CPU that it could have, which may be more than one set holds.
   constexpr size_t kMaxCpus = 8192;
   cpu_set_t cores[kMaxCpus / CPU_SETSIZE];
@@ -123,7 +123,7 @@ void LowerToLimit(Memory& memory, const fs::path& limit_file, std::span<const ch
 }  // namespace
 
 Machine Machine::Read(const fs::path& directory, const fs::path& root) {
-  Machine machine{.cores = AllowedCores()};
+  Machine machine{.cores = CountCores()};
   for (const fs::path& group : Groups(root, "cpu")) {
     machine.quota = std::min(machine.quota, Quota(group));
   }
@@ -152,6 +152,12 @@ int64_t Machine::Moved(Direction direction) const {
                   reads ? " Read " : " Write ");
   }
   return static_cast<int64_t>(bytes.value_or(0));
+}
+
+cpu_set_t AllowedCores() {
+  cpu_set_t cores{};
+  sched_getaffinity(getpid(), sizeof cores, &cores);
+  return cores;
 }
 
 Memory Memory::Read(const fs::path& root) {

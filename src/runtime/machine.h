@@ -2,6 +2,8 @@
 // around it, of version 1 or 2. Tests give a `root` for /proc and /sys.
 #pragma once
 
+#include <sched.h>
+
 #include <array>
 #include <cstdint>
 #include <filesystem>
@@ -34,6 +36,9 @@ struct Machine {
   std::string device;                              // As "major:minor".
   std::array<std::filesystem::path, 2> capped_by;  // The group with that cap on bytes.
 };
+
+// Those of the main thread, which is never confined to fewer than the process may use.
+cpu_set_t AllowedCores();
 
 struct Memory {
   static Memory Read(const std::filesystem::path& root = "/");

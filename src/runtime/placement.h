@@ -1,8 +1,9 @@
 // Keeps a busy member's requests from waiting for a core. Each network thread gets one of its own,
-// apply and chores stay off those, and flushes and compactions run in the idle class.
+// and apply and chores stay off those.
 //
 // It does that only while the member keeps its cores busy and nothing else does. So it needs no
-// setting, and members that share cores are left to the kernel.
+// setting, and members that share cores are left to the kernel. It also tells the scheduler whether
+// the member is busy, whatever else is.
 //
 // Invariant: the main thread is never pinned, so it always shows which cores the process may use.
 #pragma once

@@ -6,9 +6,6 @@
 namespace underway::runtime {
 namespace {
 
-constexpr std::chrono::milliseconds kMostApplyLag{100};
-// Jobs in the idle class seldom make requests wait for a core, and a noisy machine often does.
-constexpr double kSocketTolerance = 4;
 constexpr Seconds kDiskSharedFor{3};
 constexpr double kBytesPerSync = 4 << 10;  // It writes its last page again.
 
@@ -19,7 +16,6 @@ double Increase(int64_t& last, int64_t total) {
 }  // namespace
 
 void Policy::SetCeilings(const Machine& machine) {
-  cores_.SetCeiling(machine);
   for (const Direction way : {kRead, kWrite}) disk_[way].SetCeiling(machine.disk[way]);
 }
 
@@ -29,13 +25,6 @@ void Policy::SetBacklogs(Clock::time_point now, const Backlogs& backlogs) {
 }
 
 void Policy::ObserveWaits(const Waits& waits, Seconds elapsed) {
-  const bool job_ran = std::exchange(job_ran_, false);
-  socket_.Observe(waits.socket, elapsed, job_ran);
-  const double pressure =
-      waits.apply_lag > kMostApplyLag ? kUnlimited : socket_.pressure() / kSocketTolerance;
-  // After a time without background work, the waits are not its doing.
-  cores_.ObserveQueue(elapsed > 10 * kWaitsInterval ? 0 : pressure, elapsed);
-
   const double syncs = Increase(log_syncs_, waits.log_syncs.Count());
   const double reads = Increase(table_reads_, waits.table_reads);
   since_disk_request_ = syncs + reads > 0 ? Seconds::zero() : since_disk_request_ + elapsed;
@@ -48,11 +37,6 @@ void Policy::ObserveWaits(const Waits& waits, Seconds elapsed) {
   // The kernel's count would not do here: it has a whole folio of its cache for each sync.
   observe(kWrite, {Increase(log_bytes_, waits.log_bytes) + kBytesPerSync * syncs,
                    kOperationsPerSync * syncs});
-}
-
-Deadline Policy::ChargeCore(Rank rank, Clock::time_point now, Seconds used) {
-  job_ran_ = job_ran_ || rank == Rank::kJob;
-  return cores_.Charge(rank, now, used);
 }
 
 DiskQueue::Place Policy::ChargeDisk(Priority priority, Direction direction, Clock::time_point now,

@@ -10,7 +10,7 @@
 #include <thread>
 #include <utility>
 
-#include "runtime/idle_class.h"
+#include "runtime/core_keeper.h"
 
 namespace underway::runtime {
 namespace {
@@ -18,9 +18,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kSlice = 200us;
-// On cores that others keep full, a slice grows to this share of the wait that came before it.
-constexpr double kJobSliceShare = 0.1;
-constexpr double kUpkeepSliceShare = 0.5;
+// In the usual class, on cores that others keep full, a slice grows to this share of the wait that
+// came before it.
+constexpr double kSliceShare = 0.5;
 constexpr auto kLongestSleep = 20ms;  // A cancellation is noticed this soon.
 constexpr auto kCachedRead = 20us;    // A read that is quicker did not go to the disk.
 constexpr auto kSettleInterval = 100ms;
@@ -56,16 +56,16 @@ Task::Task(Scheduler& scheduler, Priority priority, Options options)
     : scheduler_(scheduler), priority_(priority), options_(std::move(options)) {
   if (current != nullptr) return;
   current = this;
-  used_ = ProcessorTime(CLOCK_THREAD_CPUTIME_ID);
   blocks_read_ = ThreadUsage().ru_inblock;
   core_wait_ = WaitedForCore();
-  settled_ = {Clock::now(), used_, core_wait_};
-  scheduler_.ChargeCore(priority_, {});
-  EnterIdleClass();
+  settled_ = {Clock::now(), ProcessorTime(CLOCK_THREAD_CPUTIME_ID), core_wait_};
+  scheduler_.KeepObserving(settled_.at);
+  thread_ = std::make_unique<BackgroundThread>(*scheduler_.cores_, priority_);
+  if (options_.idles) thread_->BeginIdling();
 }
 
 Task::~Task() {
-  LeaveIdleClass();
+  thread_.reset();
   if (current != this) return;
   current = nullptr;
   Settle(Clock::now());
@@ -74,22 +74,12 @@ Task::~Task() {
 Task* Task::Current() { return current; }
 
 Task::Suspension::Suspension() : task_(std::exchange(current, nullptr)) {
-  if (task_ != nullptr) task_->LeaveIdleClass();
+  if (task_ != nullptr) task_->thread_->EndIdling();
 }
 
 Task::Suspension::~Suspension() {
   current = task_;
-  if (task_ != nullptr) task_->EnterIdleClass();
-}
-
-void Task::EnterIdleClass() {
-  IdleClass& idle = *scheduler_.idle_class_;
-  const uint64_t earlier = idle.lifts(priority_) - 1;  // It may join while they repay.
-  if (options_.idles && idle.Enter(priority_)) lifts_ = earlier;
-}
-
-void Task::LeaveIdleClass() {
-  if (std::exchange(lifts_, std::nullopt)) scheduler_.idle_class_->Leave(priority_);
+  if (task_ != nullptr && task_->options_.idles) task_->thread_->BeginIdling();
 }
 
 void Yield() {
@@ -99,21 +89,17 @@ void Yield() {
 }
 
 void Task::EndSlice(Clock::time_point now) {
-  const Seconds before = std::exchange(used_, ProcessorTime(CLOCK_THREAD_CPUTIME_ID));
-  const Deadline until = scheduler_.ChargeCore(priority_, used_ - before);
-  IdleClass& idle = *scheduler_.idle_class_;
-  const uint64_t lifts = idle.lifts(priority_);
-  const bool repaying = lifts_ && idle.repaying(priority_);
-  if (lifts_ && !repaying && std::exchange(*lifts_, lifts) != lifts) idle.Return(priority_);
-  // On full cores an offer is always taken, which would keep overdue work below its floor.
+  scheduler_.KeepObserving(now);
+  const Deadline until = thread_->EndSlice(now);
   if (until > now) {
     SleepUntil(until, Activity::kHeldForCores);
-  } else if (!repaying &&
-             (lifts_ || priority_ != Priority::kFlush || !scheduler_.hurried(priority_))) {
+  } else if (!thread_->overdue()) {
+    // Even the idle class may be given a core that a request wants, and would keep it for
+    // milliseconds. But on full cores an offer is always taken, so overdue work makes none.
     sched_yield();
   }
   const Clock::time_point back = Clock::now();
-  const double share = priority_ == Priority::kJob ? kJobSliceShare : kUpkeepSliceShare;
+  const double share = thread_->in_idle_class() ? 0 : kSliceShare;
   const auto earned =
       std::chrono::duration_cast<Clock::duration>(share * (back - std::max(now, until)));
   slice_ends_ = back + std::max<Clock::duration>(kSlice, earned);

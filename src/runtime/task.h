@@ -6,12 +6,15 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "runtime/account.h"
 #include "runtime/scheduler.h"
 
 namespace underway::runtime {
+
+class BackgroundThread;
 
 class Task {
  public:
@@ -65,8 +68,6 @@ class Task {
  private:
   friend void Yield();
 
-  void EnterIdleClass();
-  void LeaveIdleClass();
   void EndSlice(Clock::time_point now);
   void AwaitTurn(Direction direction, Scheduler::Turn turn);
   void SleepUntil(Deadline until, Activity reason);
@@ -75,9 +76,8 @@ class Task {
   Scheduler& scheduler_;
   const Priority priority_;
   const Options options_;
-  std::optional<uint64_t> lifts_;  // Those of the idle class that it has seen. None outside it.
+  std::unique_ptr<BackgroundThread> thread_;  // Null inside another Task.
   Deadline slice_ends_;
-  Seconds used_{};
   int64_t blocks_read_ = 0;
   int64_t sleeps_ = 0;
   Clock::duration core_wait_{};  // The thread's, at the last transfer that slept.

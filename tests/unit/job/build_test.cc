@@ -338,31 +338,5 @@ TEST_F(BuildTest, AMigrationFreesItsRunsAsTheNewCopyGrows) {
   }
 }
 
-using HeadStartTest = JobTest;
-
-TEST_F(HeadStartTest, AShortBuildHasOneUntilItEnds) {
-  options_.checkpoint_interval = std::chrono::minutes(5);
-  Fill(100);
-  StartBuild({Spec("firm", R"({"firm": 1})")});
-  runtime::Scheduler& scheduler = store().scheduler();
-  work_ = CurrentPlan().work.at(0);
-  builder_.emplace(*env_, work_);
-  scheduler.SetCompactionBacklog(0.5);
-  EXPECT_FALSE(scheduler.hurried(runtime::Priority::kUpkeep));
-  while (builder_->Advance()) continue;
-  scheduler.SetCompactionBacklog(0.5);
-  EXPECT_TRUE(scheduler.hurried(runtime::Priority::kUpkeep));
-}
-
-TEST_F(HeadStartTest, AMigrationHasNone) {
-  options_.checkpoint_interval = std::chrono::minutes(5);
-  Fill(100);
-  StartMigration(kFormat2);
-  work_ = CurrentPlan().work.at(0);
-  builder_.emplace(*env_, work_);
-  store().scheduler().SetCompactionBacklog(0.5);
-  EXPECT_TRUE(store().scheduler().hurried(runtime::Priority::kUpkeep));
-}
-
 }  // namespace
 }  // namespace underway::job

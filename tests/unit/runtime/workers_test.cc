@@ -5,7 +5,10 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <latch>
 #include <thread>
+
+#include "runtime/core_keeper.h"
 
 namespace underway::runtime {
 namespace {
@@ -38,6 +41,55 @@ TEST(Workers, RunInTheIdleClassButForSomeWork) {
     EXPECT_TRUE(WorkUntil(expected));
   });
   EXPECT_EQ(usual, SCHED_OTHER);
+}
+
+cpu_set_t OwnCores() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return cores;
+}
+
+TEST(Workers, PartsOfCoresCoverAllAndOverlapOnlyIfTheyMust) {
+  cpu_set_t all{};
+  for (const int core : {1, 2, 3, 8, 9, 70}) CPU_SET(core, &all);
+  for (size_t threads = 1; threads <= 8; ++threads) {
+    for (size_t first = 0; first < 10; ++first) {
+      cpu_set_t covered{};
+      int given = 0;
+      for (size_t i = 0; i < std::min<size_t>(threads, 6); ++i) {
+        const cpu_set_t part = PartOfCores(all, first + i, threads);
+        EXPECT_GT(CPU_COUNT(&part), 0);
+        given += CPU_COUNT(&part);
+        CPU_OR(&covered, &covered, &part);
+      }
+      EXPECT_TRUE(CPU_EQUAL(&covered, &all));
+      EXPECT_EQ(given, 6);
+    }
+  }
+}
+
+TEST(Workers, DivideTheCoresAndGetThemBack) {
+  const cpu_set_t all = OwnCores();
+  const int cores = CPU_COUNT(&all);
+  if (cores < 2 || !IdleClassIsSafe()) GTEST_SKIP() << "it needs two cores and the idle class";
+  const auto await = [](int most, int least) {
+    for (;; Yield()) {
+      const cpu_set_t own = OwnCores();
+      if (CPU_COUNT(&own) <= most && CPU_COUNT(&own) >= least) return;
+    }
+  };
+  Scheduler scheduler;
+  std::latch divided(2);
+  RunWorkers(scheduler, {}, 2, [&](size_t number) {
+    await((cores + 1) / 2, cores / 2);
+    RunInUsualClass([&] {
+      const cpu_set_t own = OwnCores();
+      EXPECT_TRUE(CPU_EQUAL(&own, &all));
+    });
+    await((cores + 1) / 2, cores / 2);
+    divided.arrive_and_wait();
+    if (number == 0) await(cores, cores);  // The other has ended.
+  });
 }
 
 // On one core, which another thread keeps full. Exits with 2 if the worker goes back and forth

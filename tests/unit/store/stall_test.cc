@@ -237,13 +237,9 @@ TEST_F(SlowedWritesTest, TheBacklogOfCompactionsFollowsLevel0) {
   EXPECT_EQ(backlogs().compactions, 0);
   while (backlogs().compactions < 0.5) PileUp(1);
   EXPECT_LT(backlogs().compactions, 1);
-  runtime::Scheduler& scheduler = *options_.scheduler;
-  EXPECT_TRUE(scheduler.hurried(runtime::Priority::kUpkeep));
-  const auto head_start = scheduler.GiveHeadStart();
-  EXPECT_FALSE(scheduler.hurried(runtime::Priority::kUpkeep));
+  EXPECT_TRUE(backlogs().CompactionsAreBehind());
   PileUp(10);
   EXPECT_GE(backlogs().compactions, 1);
-  EXPECT_TRUE(scheduler.hurried(runtime::Priority::kUpkeep));
   EXPECT_FALSE(store().statistics().writes_slowed);
   compactions_.reset();
   while (backlogs().compactions > 0) std::this_thread::sleep_for(std::chrono::milliseconds(10));
