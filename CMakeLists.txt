@@ -83,7 +83,8 @@ module(column bson)
 module(engine bson)
 # See src/engine/upkeep_compressor.cc.
 target_link_options(uw_engine INTERFACE
-                    -Wl,--wrap=LZ4_compress_fast_continue,-u,__wrap_LZ4_compress_fast_continue)
+                    -Wl,--wrap=LZ4_compress_fast_continue,-u,__wrap_LZ4_compress_fast_continue
+                    -Wl,--wrap=LZ4_decompress_safe_continue)
 module(store index column engine)
 module(apply store effect)
 module(query store project)

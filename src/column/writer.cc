@@ -19,6 +19,7 @@ constexpr uint64_t kTableBytesPerOverlayByte = 3;
 constexpr uint32_t kFirstGroupDivisor = 8;
 constexpr uint32_t kGroupsPerTree = 32;
 constexpr uint64_t kUsualErrorBytes = 4 << 10;  // A row's place in the table is known to a block.
+constexpr uint64_t kUsualStoredPercent = 70;
 constexpr uint64_t kEntryBytes = 16;            // In the directory, besides the name.
 constexpr uint32_t kLeastRows = 16;  // Fewer are read from the table as fast, if they are short.
 
@@ -117,7 +118,10 @@ Writer::~Writer() = default;
 
 void Writer::Add(std::string_view key, std::optional<bson::View> document, uint64_t table_bytes) {
   StartRow(key, table_bytes);
-  if (document) tree_->Add(rows_, key, *document);
+  if (document) {
+    tree_->Add(rows_, key, *document);
+    document_bytes_ += document->bytes().size();
+  }
   last_is_overlay_ = false;
   ++rows_;
 }
@@ -156,11 +160,14 @@ void Writer::StartGroup(std::string_view key) {
 }
 
 void Writer::EndGroup(uint64_t table_bytes) {
-  WriteGroup(std::max(table_bytes, table_start_) - table_start_).Put(index_);
+  // Dense blocks take as little as half the bytes, and no less time to read. So they count as the
+  // documents usually would under LZ4.
+  const uint64_t stored = std::max(table_bytes, table_start_) - table_start_;
+  WriteGroup(std::clamp(document_bytes_ * kUsualStoredPercent / 100, stored, 2 * stored)).Put(index_);
   tree_->NextGroup(rows_);
   keys_ = {};
   overlays_ = {};
-  key_bytes_ = rows_ = 0;
+  document_bytes_ = key_bytes_ = rows_ = 0;
 }
 
 // Returns where its directory is.

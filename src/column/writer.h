@@ -62,6 +62,7 @@ class Writer {
   uint32_t rows_ = 0;
   uint32_t most_rows_ = 0;
   uint64_t key_bytes_ = 0;
+  uint64_t document_bytes_ = 0;
   uint64_t table_start_ = 0;
 };
 

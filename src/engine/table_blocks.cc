@@ -3,6 +3,7 @@
 #include <lz4.h>
 #include <rocksdb/file_system.h>
 
+#include "engine/dense_block.h"
 #include "engine/status.h"
 
 namespace underway::engine::sst {
@@ -86,6 +87,8 @@ std::string_view StoredBlock::Unpack(char* room) const {
   const auto size = static_cast<int>(size_);
   if (!compressed_) {
     bytes_.copy(room, size_);
+  } else if (IsDense(bytes_)) {
+    if (!DecodeDense(bytes_, room, size_)) Damaged();
   } else if (LZ4_decompress_safe(bytes_.data(), room, static_cast<int>(bytes_.size()), size) !=
              size) {
     Damaged();

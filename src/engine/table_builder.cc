@@ -224,7 +224,9 @@ TableBuilder::Handle TableBuilder::WriteCompressed(std::string_view contents,
                                                    std::span<const uint32_t> places) {
   const size_t start = output_.size();
   PutVarint(output_, contents.size());
-  compressor_.Append(contents, places, output_);
+  if (!contents_.dense || places.empty() || !dense_.AppendIfWorthIt(contents, output_)) {
+    compressor_.Append(contents, places, output_);
+  }
   if (output_.size() - start < contents.size()) return EndBlock(start, sst::kLz4);
   output_.resize(start);
   return Write(contents);

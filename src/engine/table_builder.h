@@ -16,6 +16,7 @@
 #include "engine/block_builder.h"
 #include "engine/block_compressor.h"
 #include "engine/bloom_filter.h"
+#include "engine/dense_block.h"
 #include "engine/key_filters.h"
 
 namespace underway::engine {
@@ -30,6 +31,7 @@ class TableBuilder {
     std::optional<char> index_section;
     bool changes = false;      // To earlier tables, so it says nothing of its index keys.
     bool key_filters = false;  // See key_filters.h.
+    bool dense = false;        // See dense_block.h.
   };
 
   TableBuilder(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, Contents contents,
@@ -77,6 +79,7 @@ class TableBuilder {
   BlockBuilder data_, index_;
   std::vector<uint32_t> places_;  // In `data_`, for the compressor.
   BlockCompressor compressor_;
+  DenseCoder dense_;
   BloomFilter filter_;
   std::optional<KeyFilterBuilder> key_filters_;
   ByteBuffer whole_key_;

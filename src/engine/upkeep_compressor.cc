@@ -1,8 +1,11 @@
-// Has RocksDB's flushes and compactions compress blocks of documents with BlockCompressor.
+// Has RocksDB's flushes and compactions compress blocks of documents with a DenseCoder or a
+// BlockCompressor, and its reads decode the first.
 //
-// This RocksDB takes no compressor, so the linker sends its one call of LZ4 here (--wrap, in
-// CMakeLists.txt). The format is LZ4's either way. RocksDB begins a fresh stream for each block,
-// and the store gives it no dictionary, so no block refers to anything outside itself.
+// This RocksDB takes no compressor, so the linker sends its two calls of LZ4 here (--wrap, in
+// CMakeLists.txt). RocksDB begins a fresh stream for each block, and the store gives it no
+// dictionary, so no block refers to anything outside itself.
+#include "engine/upkeep_compressor.h"
+
 #include <lz4.h>
 
 #include <optional>
@@ -11,9 +14,47 @@
 
 #include "base/last_key.h"
 #include "engine/block_compressor.h"
+#include "engine/dense_block.h"
 
 namespace underway::engine {
 namespace {
+
+// Of the table that this thread writes, if that may have dense blocks.
+thread_local std::optional<DenseCoder> dense_coder;
+
+// The calls of LZ4 do not say which table they are for. But RocksDB makes a table's collectors on
+// the thread that writes it, and finishes them after its last block.
+class Choices : public rocksdb::TablePropertiesCollectorFactory {
+ public:
+  explicit Choices(std::function<bool()> dense) : dense_(std::move(dense)) {}
+
+  const char* Name() const override { return kName; }
+  rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context /*context*/) override {
+    dense_coder.reset();
+    if (dense_()) dense_coder.emplace();
+    return new Choice;
+  }
+
+ private:
+  static constexpr const char* kName = "underway.compression";
+
+  class Choice : public rocksdb::TablePropertiesCollector {
+   public:
+    const char* Name() const override { return kName; }
+    rocksdb::Status AddUserKey(const rocksdb::Slice& /*key*/, const rocksdb::Slice& /*value*/,
+                               rocksdb::EntryType /*type*/, rocksdb::SequenceNumber /*sequence*/,
+                               uint64_t /*file_size*/) override {
+      return {};
+    }
+    rocksdb::Status Finish(rocksdb::UserCollectedProperties* /*properties*/) override {
+      dense_coder.reset();
+      return {};
+    }
+    rocksdb::UserCollectedProperties GetReadableProperties() const override { return {}; }
+  };
+
+  const std::function<bool()> dense_;
+};
 
 std::optional<uint64_t> TakeVarint(std::string_view& rest) {
   uint64_t value = 0;
@@ -59,11 +100,31 @@ std::string_view Compress(std::string_view block) {
   padded.reserve(block.size() + kPaddingBytes);
   padded.assign(block);
   packed.clear();
-  compressor.Append(padded.view(), places, packed);
+  if (!dense_coder || !dense_coder->AppendIfWorthIt(padded.view(), packed)) {
+    compressor.Append(padded.view(), places, packed);
+  }
   return packed.view();
 }
 
 }  // namespace
+
+std::shared_ptr<rocksdb::TablePropertiesCollectorFactory> NewCompressionChoices(
+    std::function<bool()> dense) {
+  return std::make_shared<Choices>(std::move(dense));
+}
+
+int DecompressByLibrary(LZ4_streamDecode_t* stream, const char* stored, char* out, int size,
+                        int room) asm("__real_LZ4_decompress_safe_continue");
+int DecompressForRocksDb(LZ4_streamDecode_t* stream, const char* stored, char* out, int size,
+                         int room) asm("__wrap_LZ4_decompress_safe_continue");
+
+// RocksDB gives it room for exactly the block.
+int DecompressForRocksDb(LZ4_streamDecode_t* stream, const char* stored, char* out, int size,
+                         int room) {
+  const std::string_view bytes(stored, size);
+  if (!IsDense(bytes)) return DecompressByLibrary(stream, stored, out, size, room);
+  return DecodeDense(bytes, out, room) ? room : -1;
+}
 
 int CompressByLibrary(LZ4_stream_t* stream, const char* block, char* out, int size, int room,
                       int acceleration) asm("__real_LZ4_compress_fast_continue");

@@ -10,6 +10,7 @@ namespace underway::member {
 
 size_t StoreMachine::ApplyWhile(std::span<const Committed> entries, const HasRoom& has_room) {
   next_to_lead_ ? warmer_.Note(entries) : warmer_.Rest();
+  store_.FollowSetVersion(set_version_());
   try {
     return applier_.Apply(entries, has_room);
   } catch (const Error& error) {

@@ -38,6 +38,7 @@ bool Decompress(std::string_view stored, char* raw, size_t size) {
     return ZSTD_decompress(raw, size, stored.data(), stored.size()) == size;
   }
   if (stored.starts_with(kPlanesMark)) return ReadPlanes(stored, raw, size);
+  if (engine::IsDense(stored)) return engine::DecodeDense(stored, raw, size);
   const int wanted = static_cast<int>(size);
   return LZ4_decompress_safe(stored.data(), raw, static_cast<int>(stored.size()), wanted) == wanted;
 }
@@ -130,6 +131,8 @@ void SegmentWriter::WriteBlock(std::string_view raw, bool data) {
 // Onto the output, or not at all. For index entries on a fast disk, even planes take more time than
 // the kernel saves (journal/design/build-work.md).
 void SegmentWriter::Compress(std::string_view raw) {
+  // A migration in place needs runs that are no larger than the tables that they came from.
+  if (compress_ && dense_.AppendIfWorthIt(raw, output_)) return;
   if (!engine::DiskIsSlow()) {
     if (compress_) compressor_.Append(raw, documents_, output_);
     return;

@@ -2,7 +2,7 @@
 //
 //   "UWRN", version (4 bytes); data blocks; one index block
 //   block: stored size (4), raw size (4), checksum (8), bytes. If the sizes differ they are a
-//          zstd frame, planes (planes.h), or else LZ4, which cannot begin as either does
+//          zstd frame, planes (planes.h), dense (engine/dense_block.h), or else LZ4
 //   entry: varint sizes of the shared prefix, the rest of the key and the value; then those two
 //   index: for each data block, a key that separates it from the one before, and its offset. A
 //          block whose separator is long is left out, and is reached through the one before
@@ -22,6 +22,7 @@
 #include "base/last_key.h"
 #include "base/ranges.h"
 #include "engine/block_compressor.h"
+#include "engine/dense_block.h"
 #include "engine/files.h"
 #include "sort/held_file.h"
 
@@ -92,6 +93,7 @@ class SegmentWriter {
   size_t filled_ = 0;
   std::vector<uint32_t> documents_;  // Where they begin in it.
   engine::BlockCompressor compressor_;
+  engine::DenseCoder dense_{engine::DenseCoder::Of::kRun};
   LastKey last_key_;
   std::string index_;
   ByteBuffer output_;

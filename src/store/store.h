@@ -45,6 +45,7 @@ struct Options {
   std::function<void(const Error&)> on_fault = [](const Error&) {};
   ColumnOptions columns;
   std::filesystem::path reserve_file;  // On the same disk. See runtime::DiskLedger.
+  int set_version = 0;                 // Until Store::FollowSetVersion.
 };
 
 struct Statistics {
@@ -121,7 +122,9 @@ class Store {
   Position Checkpoint(const std::filesystem::path& directory);
   // Marks a checkpoint so that releases before `set_version` refuse it.
   void MarkCheckpoint(const std::filesystem::path& directory, int set_version) const;
-  // The set version with which the checkpoint that this store began as was marked, or 0.
+  // Its tables may use what every member of that version reads. Cheap.
+  void FollowSetVersion(int set_version);
+  // The set version that its tables need, or that the checkpoint that it began as did, or 0.
   int LeastSetVersion() const;
   // Durably becomes the checkpoint in `directory`, whose files must be synced. One rename consumes
   // it: after a crash, it is either still there or installed. One that does not open is refused

@@ -81,7 +81,8 @@ Tuning::Tuning(const Options& options)
       flush_bytes(std::clamp(CacheBytes(options) / 4, 4 * kMiB, 256 * kMiB)),
       // A quarter of the machine, by default. They lie in the kernel's cache.
       overlay_bytes(3 * CacheBytes(options)),
-      columns(options.columns) {}
+      columns(options.columns),
+      set_version(std::make_shared<std::atomic<int>>(options.set_version)) {}
 
 rocksdb::DBOptions Tuning::ForDatabase() const {
   return engine::DatabaseOptions(env, std::min(2, scheduler->machine().threads()), threads);

@@ -1,6 +1,7 @@
 // Private to the store: its column families, and the sizes of their caches and memtables.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -40,6 +41,7 @@ struct Tuning {
   uint64_t flush_bytes;        // Written to all memtables together before they are flushed.
   uint64_t overlay_bytes;      // See CompactionLimits.
   ColumnOptions columns;
+  std::shared_ptr<std::atomic<int>> set_version;
   std::shared_ptr<engine::Partitioning> partitioning = std::make_shared<engine::Partitioning>();
 };
 

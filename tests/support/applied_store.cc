@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/set_version.h"
 #include "bson/json.h"
 #include "bson/key.h"
 #include "store/validate.h"
@@ -14,6 +15,7 @@ namespace {
 store::Options WithoutShortcuts(store::Options options) {
   options.fills_small_collections = false;
   options.finds_gaps = false;
+  if (options.set_version == 0) options.set_version = kNewestSetVersion;
   return options;
 }
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <span>
 
+#include "base/last_key.h"
+
 namespace underway::job {
 namespace {
 
@@ -32,16 +34,30 @@ size_t CompressedBytes(const std::string& block, int acceleration = 1) {
                            acceleration);
 }
 
-double CompressedBytes(std::span<const std::string> documents) {
-  size_t total = 0;
+// As an entry without a key.
+void AddToBlock(std::string& block, std::string_view document) {
+  PutBytes(block.append(2, '\0'), document);
+}
+
+// Empties it.
+void Weigh(std::string& block, engine::DenseCoder& coder, PackedBytes& total) {
+  const size_t lz4 = CompressedBytes(block);
+  block.reserve(block.size() + kPaddingBytes);
+  ByteBuffer dense;
+  total.lz4 += static_cast<double>(lz4);
+  total.dense += static_cast<double>(coder.Append(block, dense) ? std::min(lz4, dense.size()) : lz4);
+  block.clear();
+}
+
+PackedBytes Weigh(std::span<const std::string> documents) {
+  PackedBytes total;
+  engine::DenseCoder coder(engine::DenseCoder::Of::kRun);
   std::string block;
   for (const std::string& document : documents) {
-    block += document;
-    if (block.size() < kBlockBytes && &document != &documents.back()) continue;
-    total += CompressedBytes(block);
-    block.clear();
+    AddToBlock(block, document);
+    if (block.size() >= kBlockBytes || &document == &documents.back()) Weigh(block, coder, total);
   }
-  return static_cast<double>(total);
+  return total;
 }
 
 // False if they are too costly to make. Large ones are made by one thread at a time, for the
@@ -188,21 +204,21 @@ void GrowthMeter::Add(bson::View document) {
   } else if (place < kMixedDocuments) {
     mixed_[place] = bytes;
   }
-  block_ += bytes;
-  if (block_.size() < kBlockBytes) return;
-  in_order_bytes_ += CompressedBytes(block_);
-  block_.clear();
+  AddToBlock(block_, bytes);
+  if (block_.size() >= kBlockBytes) Weigh(block_, coder_, in_order_);
 }
 
 GrowthMeter::Sum GrowthMeter::Finish() {
   EndRun();
   if (mixed_.empty()) return {key_bytes_, rests_};
-  const uint64_t in_order = in_order_bytes_ + CompressedBytes(block_);
+  Weigh(block_, coder_, in_order_);
   double chosen = 0;
   for (const std::string& document : mixed_) chosen += static_cast<double>(document.size());
-  const auto mixed =
-      static_cast<uint64_t>(CompressedBytes(mixed_) / chosen * static_cast<double>(bytes_));
-  return {key_bytes_ + std::max(mixed, in_order) - in_order, rests_};
+  const double scale = static_cast<double>(bytes_) / chosen;
+  const PackedBytes mixed = Weigh(mixed_);
+  const double growth =
+      std::max({0.0, mixed.lz4 * scale - in_order_.lz4, mixed.dense * scale - in_order_.dense});
+  return {key_bytes_ + static_cast<uint64_t>(growth), rests_};
 }
 
 // The places are spread over the stored bytes, so each stands for an equal share of those.
@@ -215,7 +231,8 @@ CopySizes::Sample CopySizes::Take(const store::CollectionView& collection,
   std::ranges::shuffle(places, random);
   std::vector<std::string> documents;
   size_t read = 0;
-  double visited = 0, in_order = 0;
+  double visited = 0;
+  PackedBytes in_order;
   for (const std::string& place : places) {
     const size_t first = documents.size();
     size_t bson = 0, keys = 0;
@@ -226,10 +243,10 @@ CopySizes::Sample CopySizes::Take(const store::CollectionView& collection,
       keys += NewKeyBytes(collection, to, cursor.document(), last_id);
     }
     if (bson == 0) continue;
-    const double stored = CompressedBytes(std::span(documents).subspan(first));
+    const PackedBytes stored = Weigh(std::span(documents).subspan(first));
     ++visited;
-    in_order += stored;
-    sample.keys_per_stored += static_cast<double>(keys) / stored;
+    in_order = {in_order.lz4 + stored.lz4, in_order.dense + stored.dense};
+    sample.keys_per_stored += static_cast<double>(keys) / stored.dense;
     sample.most_keys_per_bson =
         std::max(sample.most_keys_per_bson, static_cast<double>(keys) / static_cast<double>(bson));
     read += bson + keys;
@@ -238,7 +255,8 @@ CopySizes::Sample CopySizes::Take(const store::CollectionView& collection,
   if (documents.empty()) return sample;
   sample.keys_per_stored /= visited;
   std::ranges::shuffle(documents, random);
-  sample.disorder = std::max(1.0, CompressedBytes(documents) / in_order);
+  const PackedBytes mixed = Weigh(documents);
+  sample.disorder = std::max({1.0, mixed.lz4 / in_order.lz4, mixed.dense / in_order.dense});
   return sample;
 }
 

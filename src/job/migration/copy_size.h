@@ -12,12 +12,18 @@
 #include <mutex>
 #include <random>
 
+#include "engine/dense_block.h"
 #include "store/snapshot.h"
 
 namespace underway::job {
 
 // Of the live copy, with its indexes.
 uint64_t LiveBytes(const store::CollectionView& collection);
+
+// Of documents in a table, before set version 9 and from then on.
+struct PackedBytes {
+  double lz4 = 0, dense = 0;
+};
 
 // Adds up the growth of documents that it is shown in their present order, and all that their index
 // entries will take: in the runs, each of which holds a repeated key anew, or in the new copy. One
@@ -58,7 +64,9 @@ class GrowthMeter {
   std::mt19937_64 random_;
   std::vector<std::string> mixed_;  // Chosen evenly, in a random order.
   std::string block_;
-  uint64_t documents_ = 0, bytes_ = 0, in_order_bytes_ = 0;
+  engine::DenseCoder coder_{engine::DenseCoder::Of::kRun};
+  PackedBytes in_order_;
+  uint64_t documents_ = 0, bytes_ = 0;
 };
 
 // Keeps each sample for a while, since it takes a few hundred reads. Thread-safe.

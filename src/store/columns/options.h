@@ -13,7 +13,7 @@ struct ColumnOptions {
   static constexpr uint64_t kNoTable = UINT64_MAX;  // For tests and measurements.
 
   // A smaller table is soon merged, and is read in a millisecond or two. It gets no file.
-  uint64_t least_table_bytes = 1 << 20;
+  uint64_t least_table_bytes = 512 << 10;
   column::Limits limits;
   Clock::duration upkeep_interval = std::chrono::seconds(1);
 };

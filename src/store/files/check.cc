@@ -9,6 +9,7 @@
 
 #include "engine/bloom_filter.h"
 #include "engine/files.h"
+#include "engine/levels.h"
 #include "engine/options.h"
 #include "engine/overlay_operator.h"
 #include "engine/table_reads.h"
@@ -31,6 +32,7 @@ bool IsTable(const fs::path& file) { return file.extension() == ".sst"; }
 rocksdb::Options ReadingOptions(size_t cache_bytes) {
   rocksdb::Options options(engine::DatabaseOptions(engine::LocalEnv(), 1, 1), {});
   options.max_open_files = kOpenFiles;
+  options.num_levels = engine::kManyLevels;
   options.merge_operator = std::make_shared<engine::OverlayOperator>();
   // RocksDB reads the parts of a filter only to cache them, and only if it knows the policy.
   rocksdb::BlockBasedTableOptions table;

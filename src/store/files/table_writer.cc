@@ -44,6 +44,7 @@ TableWriter::TableWriter(Store& store, Prefix target, Holds holds)
   state_->contents.key_filters = state_->database->key_filters().Wants(target.id);
   state_->path = state_->database->files().Path(fmt::format("table-{}.tmp", next_number++));
   if (HoldsDocuments(target.family)) {
+    state_->contents.dense = state_->database->table_version().AllowsDenseBlocks();
     state_->columns.emplace(state_->database->columns(),
                             std::filesystem::path(state_->path).stem());
     state_->whole_key.assign(PrefixBytes(target));

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/metrics.h"
+#include "engine/levels.h"
 #include "store/documents/document_scan.h"
 #include "store/files/damaged_store.h"
 #include "store/rocks.h"
@@ -64,6 +65,7 @@ class OverlayTest : public StoreTest {
     families.reserve(kFamilyCount);
     for (int i = 0; i < kFamilyCount; ++i) {
       families.emplace_back(FamilyName(Family(i)), tuning.ForFamily(Family(i)));
+      if (HoldsDocuments(Family(i))) families.back().options.num_levels = engine::kManyLevels;
     }
     std::vector<rocksdb::ColumnFamilyHandle*> handles;
     rocksdb::DB* db = nullptr;
