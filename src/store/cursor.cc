@@ -77,7 +77,7 @@ struct Cursor::State {
       };
       const uint64_t least = options.fill_cache ? kLeastGapTombstones : kLeastScannedGapTombstones;
       iterator =
-          uses_gaps ? OverGaps(open, database->gaps(), epoch, options, least) : open(options);
+          uses_gaps ? OverGaps(open, database->gaps(), family, epoch, options, least) : open(options);
       iterator = Over(std::move(iterator), changes, options);
     }
     return *iterator;

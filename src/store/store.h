@@ -39,7 +39,7 @@ struct Options {
   Clock::duration settle_pause = std::chrono::microseconds(300);  // Before each slice of a layer.
   bool fills_small_collections =
       true;                // See Step::Fill. Tests turn it off to run jobs on few data.
-  bool finds_gaps = true;  // See GapFinder.
+  bool finds_gaps = true;  // See GapFinder and Tidier.
   // Called, on any thread and perhaps often, when the store stops or a read meets a damaged table.
   // It must not call the store. A damaged side buffer is left to its job.
   std::function<void(const Error&)> on_fault = [](const Error&) {};
@@ -179,6 +179,7 @@ class Store {
   friend class DurableSnapshot;
   friend class FinishedIndexes;
   friend class GapFinder;
+  friend class Tidier;
   friend class TableWriter;
   struct State;
 

@@ -3,6 +3,7 @@
 #include <rocksdb/perf_context.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "engine/table_reads.h"
 
@@ -12,19 +13,22 @@ namespace {
 using rocksdb::Slice;
 using Gap = Gaps::Gap;
 
+constexpr uint64_t kTombstonesPerSeek = 16;  // That take as long.
+constexpr uint64_t kClutterPerNote = 256;
+
 uint64_t TombstonesSkipped() { return rocksdb::get_perf_context()->internal_delete_skipped_count; }
 
 // An edge lies just before its key. The base's far bound is the next gap, which it so never enters.
 class GapIterator final : public rocksdb::Iterator {
  public:
-  GapIterator(OpenIterator open, Gaps& gaps, Epoch snapshot, const rocksdb::ReadOptions& options,
+  GapIterator(OpenIterator open, Gaps& gaps, Family family, Epoch snapshot, const rocksdb::ReadOptions& options,
               uint64_t least_tombstones)
       : gaps_(gaps),
+        family_(family),
         snapshot_(snapshot),
         least_tombstones_(least_tombstones),
         begin_(*options.iterate_lower_bound),
         end_(*options.iterate_upper_bound),
-        known_(gaps.Near(begin_.ToStringView())),
         options_(options) {
     options_.iterate_lower_bound = &lower_;
     options_.iterate_upper_bound = &upper_;
@@ -49,63 +53,58 @@ class GapIterator final : public rocksdb::Iterator {
 
   void Start(bool forward, std::string_view edge) {
     forward_ = forward;
+    watched_ = gaps_.IsWatched(begin());
     edge = std::clamp(edge, begin(), end());
     const uint64_t before = TombstonesSkipped();
     Search(edge);
-    if (TombstonesSkipped() - before >= least_tombstones_) Report(edge);
+    const uint64_t skipped = TombstonesSkipped() - before;
+    if (skipped >= least_tombstones_) Report(edge);
+    Count(skipped);
   }
 
   void Step() {
-    if (known_ != nullptr) {
+    if (watched_) {
       last_edge_.assign(base_->key().ToStringView());
       if (forward_) last_edge_.push_back('\0');
     }
     const uint64_t before = TombstonesSkipped();
     forward_ ? base_->Next() : base_->Prev();
-    if (StoppedAtGap()) Search(forward_ ? upper_.ToStringView() : lower_.ToStringView());
-    if (TombstonesSkipped() - before < least_tombstones_) return;
-    known_ != nullptr ? Report(last_edge_) : gaps_.Watch(begin());
+    const bool jumps = StoppedAtGap();
+    if (jumps) Search(std::string(forward_ ? gap_.begin : gap_.end));
+    const uint64_t skipped = TombstonesSkipped() - before;
+    if (skipped >= least_tombstones_) watched_ ? Report(last_edge_) : gaps_.Watch(begin());
+    Count(skipped + (jumps ? kTombstonesPerSeek : 0));
+  }
+
+  // A tombstone for each entry is usual between compactions, and another compaction would not last.
+  void Count(uint64_t tombstones) {
+    clutter_ += tombstones;
+    clutter_ -= std::min<uint64_t>(clutter_, 1);
+    if (clutter_ < kClutterPerNote || !options_.fill_cache) return;
+    gaps_.NoteClutter(family_, Valid() ? key().ToStringView() : begin(), std::exchange(clutter_, 0));
   }
 
   bool StoppedAtGap() const { return before_gap_ && !base_->Valid() && base_->status().ok(); }
 
   void Search(std::string_view edge) {
-    do {
-      while (const Gap* gap = GapAt(edge)) edge = forward_ ? gap->end : gap->begin;
-      edge = std::clamp(edge, begin(), end());
-      const std::string_view stop = StopAfter(edge);
-      before_gap_ = stop != (forward_ ? end() : begin());
-      lower_ = forward_ ? begin() : stop;
-      upper_ = forward_ ? stop : end();
-      if (forward_) {
-        base_->Seek(edge);
-      } else {
-        base_->SeekForPrev(edge);
-        if (base_->Valid() && base_->key() == edge) base_->Prev();
+    const std::string_view far = forward_ ? end() : begin();
+    std::string passed;
+    while (true) {
+      before_gap_ = watched_ && gaps_.Find(edge, far, snapshot_, gap_);
+      if (!before_gap_ || (forward_ ? edge < gap_.begin : gap_.end < edge)) {
+        SeekUpTo(edge, !before_gap_ ? far : forward_ ? gap_.begin : gap_.end);
+        if (!StoppedAtGap()) return;
       }
-      edge = stop;
-    } while (StoppedAtGap());
-  }
-
-  const Gap* GapAt(std::string_view edge) const {
-    if (known_ == nullptr) return nullptr;
-    const auto gap = std::ranges::find_if(*known_, [&](const Gap& each) {
-      return each.since <= snapshot_ && (forward_ ? each.begin <= edge && edge < each.end
-                                                  : each.begin < edge && edge <= each.end);
-    });
-    return gap == known_->end() ? nullptr : &*gap;
-  }
-
-  // Where the next gap begins, or else the range ends.
-  std::string_view StopAfter(std::string_view edge) const {
-    std::string_view stop = forward_ ? end() : begin();
-    if (known_ == nullptr) return stop;
-    for (const Gap& gap : *known_) {
-      const std::string_view near = forward_ ? gap.begin : gap.end;
-      const bool between = forward_ ? edge < near && near < stop : stop < near && near < edge;
-      if (between && gap.since <= snapshot_) stop = near;
+      edge = passed = std::clamp<std::string_view>(forward_ ? gap_.end : gap_.begin, begin(), end());
     }
-    return stop;
+  }
+
+  void SeekUpTo(std::string_view edge, std::string_view stop) {
+    lower_ = forward_ ? begin() : stop;
+    upper_ = forward_ ? stop : end();
+    if (forward_) return base_->Seek(edge);
+    base_->SeekForPrev(edge);
+    if (base_->Valid() && base_->key() == edge) base_->Prev();
   }
 
   // From `edge` to where the base has come.
@@ -120,24 +119,27 @@ class GapIterator final : public rocksdb::Iterator {
   }
 
   Gaps& gaps_;
+  const Family family_;
   const Epoch snapshot_;
   const uint64_t least_tombstones_;
   const Slice &begin_, &end_;
-  const Gaps::List known_;
+  Gap gap_;  // The next one, if `before_gap_`. A bound of the base then lies in it.
   Slice lower_, upper_;
   rocksdb::ReadOptions options_;
   std::unique_ptr<rocksdb::Iterator> base_;
   bool forward_ = true;
+  bool watched_ = false;
   bool before_gap_ = false;
+  uint64_t clutter_ = 0;  // Not yet noted.
   std::string last_edge_;  // Kept only while the prefix is watched.
 };
 
 }  // namespace
 
-std::unique_ptr<rocksdb::Iterator> OverGaps(OpenIterator open, Gaps& gaps, Epoch snapshot,
+std::unique_ptr<rocksdb::Iterator> OverGaps(OpenIterator open, Gaps& gaps, Family family, Epoch snapshot,
                                             const rocksdb::ReadOptions& options,
                                             uint64_t least_tombstones) {
-  return std::make_unique<GapIterator>(open, gaps, snapshot, options, least_tombstones);
+  return std::make_unique<GapIterator>(open, gaps, family, snapshot, options, least_tombstones);
 }
 
 }  // namespace underway::store

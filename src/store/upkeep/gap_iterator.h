@@ -1,4 +1,4 @@
-// An iterator that jumps over known gaps, and reports those that it finds.
+// An iterator that jumps over known gaps, and reports those that it finds and other clutter.
 #pragma once
 
 #include <rocksdb/iterator.h>
@@ -18,7 +18,7 @@ using OpenIterator =
 // Over what `open` makes, which must show the store at `snapshot`. The bounds of `options` lie
 // within one section, and may change before a seek. It keeps one direction between seeks, and
 // reports runs of at least `least_tombstones`.
-std::unique_ptr<rocksdb::Iterator> OverGaps(OpenIterator open, Gaps& gaps, Epoch snapshot,
+std::unique_ptr<rocksdb::Iterator> OverGaps(OpenIterator open, Gaps& gaps, Family family, Epoch snapshot,
                                             const rocksdb::ReadOptions& options,
                                             uint64_t least_tombstones);
 

@@ -3,15 +3,18 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/coding.h"
 #include "bson/key.h"
 
 namespace underway::store {
 namespace {
 
-using Gap = Gaps::Gap;
-
-constexpr size_t kMaxGaps = 16;  // In a slot.
+constexpr uint64_t kMostBytes = 8 << 20;  // About 40,000 gaps.
+constexpr uint64_t kBytesPerGap = 144;    // Besides its keys.
+constexpr size_t kSureGaps = 16;          // For each slot, whatever the others take.
+constexpr int kSplits = 4;
+constexpr int kMostNewerGaps = 16;  // That a search passes, since its snapshot is too old for them.
 constexpr size_t kMaxKeptPuts = 2048;
 constexpr size_t kMaxKeptKeyBytes = 256;
 // A watch makes puts dearer, so it ends once no cursor seems to need it.
@@ -20,20 +23,7 @@ constexpr uint64_t kMaxPutsWithoutReport = 1 << 20;
 constexpr uint32_t kDeletesPerSample = 2039;
 constexpr size_t kMaxSamples = 256;
 
-bool Holds(const Gap& gap, std::string_view key) { return gap.begin <= key && key < gap.end; }
-
-void Trim(std::vector<Gap>& gaps) {
-  std::erase_if(gaps, [](const Gap& gap) { return gap.begin >= gap.end; });
-  if (gaps.size() > kMaxGaps) gaps.resize(kMaxGaps);
-}
-
-void Split(std::vector<Gap>& gaps, std::string_view key) {
-  const auto filled = std::ranges::find_if(gaps, [&](const Gap& gap) { return Holds(gap, key); });
-  if (filled == gaps.end()) return;
-  Gap rest{std::string(key) + '\0', std::exchange(filled->end, std::string(key)), filled->since};
-  gaps.push_back(std::move(rest));
-  Trim(gaps);
-}
+uint64_t BytesOf(const auto& gap) { return kBytesPerGap + gap.first.size() + gap.second.end.size(); }
 
 }  // namespace
 
@@ -44,9 +34,50 @@ Gaps::Slot& Gaps::SlotOf(std::string_view key) {
 // A put either sees `watched` or is seen in `last_put`.
 void Gaps::Slot::Watch() {
   puts_since_report = 0;
-  if (watched.exchange(true)) return;
-  puts_after = last_put;
-  gaps = std::make_shared<std::vector<Gap>>();
+  if (!watched.exchange(true)) puts_after = last_put;
+}
+
+Gaps::Map::iterator Gaps::FirstEndingAfter(Slot& slot, std::string_view key) {
+  const auto after = slot.gaps.upper_bound(key);
+  return after != slot.gaps.begin() && std::prev(after)->second.end > key ? std::prev(after) : after;
+}
+
+void Gaps::Add(Slot& slot, std::string begin, Known rest) {
+  if (begin >= rest.end) return;
+  const auto [gap, added] = slot.gaps.emplace(std::move(begin), std::move(rest));
+  CHECK(added);
+  bytes_ += BytesOf(*gap);
+}
+
+Gaps::Map::iterator Gaps::Erase(Slot& slot, Map::iterator gap) {
+  bytes_ -= BytesOf(*gap);
+  return slot.gaps.erase(gap);
+}
+
+// Leaves no gap in the range. What is known beyond it stays known.
+void Gaps::Cut(Slot& slot, std::string_view begin, std::string_view end) {
+  for (auto gap = FirstEndingAfter(slot, begin); gap != slot.gaps.end() && gap->first < end;) {
+    auto [first, rest] = std::pair<std::string, Known>(*gap);
+    gap = Erase(slot, gap);
+    const bool splits = first < begin && end < rest.end;
+    if (splits) --rest.splits_left;
+    if (first < begin) Add(slot, std::move(first), {std::string(begin), rest.since, rest.splits_left});
+    if (!splits || rest.splits_left >= 0) Add(slot, std::string(end), std::move(rest));
+  }
+}
+
+void Gaps::Fill(Slot& slot, std::string_view key) {
+  const auto gap = FirstEndingAfter(slot, key);
+  if (gap != slot.gaps.end() && gap->first <= key) Cut(slot, key, std::string(key) + '\0');
+}
+
+void Gaps::Evict(Slot& slot, std::string_view spared) {
+  while (bytes_ > kMostBytes && slot.gaps.size() > kSureGaps) {
+    auto gap = slot.gaps.upper_bound(slot.hand);
+    if (gap == slot.gaps.end()) gap = slot.gaps.begin();
+    slot.hand = gap->first;
+    if (gap->first != spared) Erase(slot, gap);
+  }
 }
 
 void Gaps::NotePut(std::string_view key, Epoch epoch) {
@@ -57,7 +88,7 @@ void Gaps::NotePut(std::string_view key, Epoch epoch) {
   if (!slot.watched) return;
   if (++slot.puts_since_report > kMaxPutsWithoutReport) {
     slot.watched = false;
-    slot.gaps = nullptr;
+    while (!slot.gaps.empty()) Erase(slot, slot.gaps.begin());
     slot.puts = {};
     return;
   }
@@ -70,30 +101,25 @@ void Gaps::NotePut(std::string_view key, Epoch epoch) {
     slot.puts_after = std::max(slot.puts_after, slot.puts.front().first);
     slot.puts.pop_front();
   }
-  if (std::ranges::none_of(*slot.gaps, [&](const Gap& gap) { return Holds(gap, key); })) return;
-  auto gaps = std::make_shared<std::vector<Gap>>(*slot.gaps);
-  Split(*gaps, key);
-  slot.gaps = std::move(gaps);
+  Fill(slot, key);
+  Evict(slot, {});
 }
 
 void Gaps::NoteLayer(const Layer::Index& keys, Epoch epoch) {
-  for (auto first = keys.begin(); first != keys.end();
-       first = keys.lower_bound(bson::PrefixEnd(first->first.substr(0, sizeof(Prefix::id))))) {
+  for (auto first = keys.begin(); first != keys.end();) {
+    const auto past = keys.lower_bound(bson::PrefixEnd(first->first.substr(0, sizeof(Prefix::id))));
     Slot& slot = SlotOf(first->first);
     const std::lock_guard lock(slot.mutex);
     slot.last_put = slot.puts_after = epoch;
-    if (!slot.watched) continue;
-    auto gaps = std::make_shared<std::vector<Gap>>();
-    for (const Gap& gap : *slot.gaps) {
-      const auto begin = keys.lower_bound(gap.begin);
-      const auto end = keys.lower_bound(gap.end);
-      gaps->push_back(gap);
-      if (begin == end) continue;
-      gaps->back().end = begin->first;
-      gaps->push_back({std::string(std::prev(end)->first) + '\0', gap.end, gap.since});
+    std::vector<std::pair<std::string_view, std::string_view>> filled;
+    for (auto gap = FirstEndingAfter(slot, first->first);
+         gap != slot.gaps.end() && gap->first <= std::prev(past)->first; ++gap) {
+      const auto begin = keys.lower_bound(gap->first);
+      const auto end = keys.lower_bound(gap->second.end);
+      if (begin != end) filled.emplace_back(begin->first, std::prev(end)->first);
     }
-    Trim(*gaps);
-    slot.gaps = std::move(gaps);
+    for (const auto& [least, most] : filled) Cut(slot, least, std::string(most) + '\0');
+    first = past;
   }
 }
 
@@ -112,17 +138,29 @@ std::deque<std::string> Gaps::TakeSamples() {
   return std::exchange(samples_, {});
 }
 
-Gaps::List Gaps::Near(std::string_view key) {
-  Slot& slot = SlotOf(key);
-  if (!slot.watched.load(std::memory_order_relaxed)) return nullptr;
-  const std::lock_guard lock(slot.mutex);
-  return slot.gaps;
-}
-
 void Gaps::Watch(std::string_view key) {
   Slot& slot = SlotOf(key);
   const std::lock_guard lock(slot.mutex);
   slot.Watch();
+}
+
+bool Gaps::Find(std::string_view from, std::string_view to, Epoch snapshot, Gap& found) {
+  if (from == to) return false;
+  const bool forward = from < to;
+  Slot& slot = SlotOf(std::min(from, to));
+  const std::lock_guard lock(slot.mutex);
+  auto next = forward ? FirstEndingAfter(slot, from) : slot.gaps.lower_bound(from);
+  for (int passed = 0; passed <= kMostNewerGaps; ++passed) {
+    if (next == (forward ? slot.gaps.end() : slot.gaps.begin())) break;
+    const auto& [begin, rest] = forward ? *next++ : *--next;
+    if (forward ? begin >= to : rest.end <= to) break;
+    if (rest.since > snapshot) continue;
+    found.begin = begin;
+    found.end = rest.end;
+    found.since = rest.since;
+    return true;
+  }
+  return false;
 }
 
 void Gaps::Report(const Gap& gap) {
@@ -130,19 +168,36 @@ void Gaps::Report(const Gap& gap) {
   const std::lock_guard lock(slot.mutex);
   slot.Watch();
   if (gap.since < slot.puts_after) return;
-  std::vector<Gap> gaps = {gap};
+  Cut(slot, gap.begin, gap.end);
+  Add(slot, gap.begin, {gap.end, gap.since, kSplits});
   for (auto put = slot.puts.rbegin(); put != slot.puts.rend() && put->first > gap.since; ++put) {
-    Split(gaps, put->second);
+    if (put->second >= gap.begin && put->second < gap.end) Fill(slot, put->second);
   }
-  // What others know beyond it stays known.
-  for (const Gap& known : *slot.gaps) {
-    if (known.begin < gap.begin)
-      gaps.push_back({known.begin, std::min(known.end, gap.begin), known.since});
-    if (known.end > gap.end)
-      gaps.push_back({std::max(known.begin, gap.end), known.end, known.since});
+  Evict(slot, gap.begin);
+}
+
+void Gaps::Forget(std::string_view begin, std::string_view end) {
+  for (Slot& slot : slots_) {
+    const std::lock_guard lock(slot.mutex);
+    for (auto gap = slot.gaps.lower_bound(begin);
+         gap != slot.gaps.end() && (end.empty() || gap->second.end <= end);) {
+      gap = Erase(slot, gap);
+    }
   }
-  Trim(gaps);
-  slot.gaps = std::make_shared<std::vector<Gap>>(std::move(gaps));
+}
+
+void Gaps::NoteClutter(Family family, std::string_view key, uint64_t tombstones) {
+  const std::lock_guard lock(samples_mutex_);
+  if (clutter_.size() < kMaxSamples) {
+    clutter_.push_back({family, std::string(key.substr(0, kMaxKeptKeyBytes)), tombstones});
+  } else {  // The keys so far stand for the rest.
+    clutter_[clutter_notes_++ % kMaxSamples].tombstones += tombstones;
+  }
+}
+
+std::vector<Gaps::Clutter> Gaps::TakeClutter() {
+  const std::lock_guard lock(samples_mutex_);
+  return std::exchange(clutter_, {});
 }
 
 }  // namespace underway::store
