@@ -22,7 +22,8 @@ using Totals = std::map<Firm, Sums>;
 void ResolveDoubts(Client& client, SharedState& shared) {
   for (const Handle& write : shared.Doubts()) {
     bson::Builder find = Command("find", shared.ns.collection);
-    find.Open("filter").Add("_id", int64_t{write.version.id}).Close();
+    shared.invoices.AddId(find.Open("filter"), write.version.id);
+    find.Close();
     Revision found = kAbsent;
     client.ForEach(shared.ns.database, find.Finish(), [&](bson::View row) {
       found = static_cast<Revision>(bson::ToInteger(bson::Field(row, "rev")));

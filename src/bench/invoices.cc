@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <charconv>
 
 #include "bson/fields.h"
 
@@ -10,9 +11,12 @@ namespace underway::bench {
 namespace {
 
 // Each has its own random stream. A revision's is its number.
-enum Purpose : uint64_t { kFirm = 1 << 16, kTotal, kBody, kWords, kSeal };
+enum Purpose : uint64_t { kFirm = 1 << 16, kTotal, kBody, kWords, kSeal, kUuid, kServer };
 
 constexpr int64_t kFirstIssuedMillis = 1'704'067'200'000;  // 2024-01-01.
+constexpr int64_t kFirstNumber = 10'000'000'000;
+constexpr InvoiceId kServers = 8;
+constexpr InvoiceId kInsertsPerSecond = 30'000;
 constexpr int64_t kDayMillis = 86'400'000;
 constexpr size_t kVocabulary = 4096;
 constexpr size_t kMaxLineBytes = 140;
@@ -51,7 +55,34 @@ Firm Invoices::FirmOf(InvoiceId id) const {
   return firms_.Pick(random);
 }
 
-std::string Invoices::Number(InvoiceId id) { return fmt::format_int(id + 10'000'000'000).str(); }
+std::string Invoices::Number(InvoiceId id) { return fmt::format_int(id + kFirstNumber).str(); }
+
+InvoiceId Invoices::IdOf(bson::View document) {
+  const bson::Value number = document["number"];
+  if (number.type() != bson::Type::kString) return 0;
+  int64_t value = 0;
+  std::from_chars(number.AsString().begin(), number.AsString().end(), value);
+  return value > kFirstNumber && value <= kFirstNumber + UINT32_MAX ? value - kFirstNumber : 0;
+}
+
+void Invoices::AddId(bson::Builder& builder, InvoiceId id) const {
+  std::array<char, 16> bytes{};
+  if (dataset_.ids == Ids::kInteger) {
+    builder.Add("_id", int64_t{id});
+  } else if (dataset_.ids == Ids::kObjectId) {
+    // The second, the server, and that server's counter.
+    const uint64_t server = Stream(id % kServers, kServer).Next();
+    StoreAt(bytes.data(), __builtin_bswap32(kFirstIssuedMillis / 1000 + id / kInsertsPerSecond));
+    StoreAt(&bytes[4], __builtin_bswap64(server << 24 | ((server >> 40) + id / kServers) % (1 << 24)));
+    builder.Add("_id", bson::Value(bson::Type::kObjectId, {bytes.data(), 12}));
+  } else {
+    Random random = Stream(id, kUuid);
+    for (const size_t at : {0, 8}) StoreAt(&bytes[at], random.Next());
+    bytes[6] = static_cast<char>((bytes[6] & 0x0f) | 0x40);
+    bytes[8] = static_cast<char>((bytes[8] & 0x3f) | 0x80);
+    builder.Add("_id", bson::Binary{{bytes.data(), bytes.size()}, /*subtype=*/4});
+  }
+}
 
 bson::Date Invoices::Issued(InvoiceId id) { return {kFirstIssuedMillis + int64_t{id} * 1000}; }
 
@@ -76,8 +107,8 @@ std::string Invoices::Words(Random& random, size_t length) const {
 // Ends with the checksum's field, for the caller to fill in.
 void Invoices::AddHead(bson::Builder& builder, Version version) const {
   const MutableFields fields = MutableFieldsOf(version);
-  builder.Add("_id", int64_t{version.id})
-      .Add("rev", int32_t{version.revision})
+  AddId(builder, version.id);
+  builder.Add("rev", int32_t{version.revision})
       .Add("firm", FirmOf(version.id))
       .Add("number", Number(version.id))
       .Add("issued", Issued(version.id))
@@ -135,10 +166,10 @@ void Invoices::Append(std::string& out, Version version) const {
 }
 
 std::optional<Version> Invoices::Recognize(bson::View document, std::string& scratch) const {
-  const int64_t id = bson::ExactInteger(document["_id"]).value_or(0);
+  const InvoiceId id = IdOf(document);
   const int64_t revision = bson::ExactInteger(document["rev"]).value_or(kAbsent);
-  if (id <= 0 || id > UINT32_MAX || revision <= kAbsent || revision >= kDeleted) return {};
-  const Version version{static_cast<InvoiceId>(id), static_cast<Revision>(revision)};
+  if (id == 0 || revision <= kAbsent || revision >= kDeleted) return {};
+  const Version version{id, static_cast<Revision>(revision)};
 
   scratch.clear();
   bson::Builder builder(std::move(scratch));

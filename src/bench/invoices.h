@@ -13,14 +13,23 @@
 
 namespace underway::bench {
 
+enum class Ids : uint8_t {
+  kInteger,
+  kObjectId,  // As eight application servers would make them.
+  kRandom,    // UUIDs of version 4.
+};
+
 struct Dataset {
   static constexpr int kMinDocumentBytes = 170;
   static constexpr int kMinDetailedBytes = 550;  // Below this, the body is only a note.
+  static constexpr int kMaxIndexes = 10;
 
   uint64_t seed = 1;
   InvoiceId documents = 1'000'000;  // Loaded with ids from 1, before any traffic.
   int document_bytes = 1000;
   int firms = 9000;
+  Ids ids = Ids::kInteger;
+  int indexes = 1;  // Besides _id's and a job's.
 };
 
 // The fields that an update changes.
@@ -35,6 +44,9 @@ class Invoices {
  public:
   explicit Invoices(const Dataset& dataset);
 
+  void AddId(bson::Builder& builder, InvoiceId id) const;  // As `_id`.
+  // From the field `number`. 0 if it is not one of ours.
+  static InvoiceId IdOf(bson::View document);
   Firm FirmOf(InvoiceId id) const;
   static std::string Number(InvoiceId id);
   static bson::Date Issued(InvoiceId id);

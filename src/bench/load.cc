@@ -14,20 +14,38 @@ constexpr std::chrono::milliseconds kPollInterval{20};
 
 std::string LabelCollection(const SharedState& shared) { return shared.ns.collection + "_dataset"; }
 
+// The first few of these. Updates move the entries of the second and the fifth.
+constexpr std::array<std::string_view, Dataset::kMaxIndexes> kIndexes = {
+    R"({"name": "latest", "key": {"firm": 1, "issued": -1}})",
+    R"({"name": "by_status", "key": {"firm": 1, "status": 1, "issued": -1}})",
+    R"({"name": "by_number", "key": {"firm": 1, "number": 1}, "unique": true})",
+    R"({"name": "by_customer", "key": {"firm": 1, "customer.id": 1, "issued": -1}})",
+    R"({"name": "by_due", "key": {"firm": 1, "due": 1}})",
+    R"({"name": "by_sku", "key": {"firm": 1, "lines.sku": 1}})",
+    R"({"name": "by_name", "key": {"firm": 1, "customer.name": 1}})",
+    R"({"name": "by_total", "key": {"firm": 1, "total": -1}})",
+    R"({"name": "by_check", "key": {"check": 1}, "unique": true})",
+    R"({"name": "by_currency", "key": {"currency": 1, "issued": 1}})",
+};
+
+// Earlier releases know the usual label too.
 bson::Document Label(const Dataset& dataset, bool complete) {
-  return Command("_id", 1)
-      .Add("version", 1)
+  bson::Builder label = Command("_id", 1);
+  label.Add("version", 1)
       .Add("seed", dataset.seed)
       .Add("documents", int64_t{dataset.documents})
       .Add("documentBytes", dataset.document_bytes)
       .Add("firms", dataset.firms)
-      .Add("complete", complete)
-      .Finish();
+      .Add("complete", complete);
+  if (dataset.ids != Ids::kInteger || dataset.indexes != 1) {
+    label.Add("ids", static_cast<int>(dataset.ids)).Add("indexes", dataset.indexes);
+  }
+  return label.Finish();
 }
 
 // Whether it has a label's fields, whatever the settings.
 bool IsLabel(bson::View document) {
-  const bson::Document model = Label({}, false);
+  const bson::Document model = Label({.indexes = document["indexes"].missing() ? 1 : 0}, false);
   return document["_id"].Identical(model["_id"]) &&
          std::ranges::equal(document, model.view(), {}, &bson::Element::name, &bson::Element::name);
 }
@@ -86,16 +104,33 @@ void LoadAfresh(Client& client, SharedState& shared, const LoadOptions& options,
   RunAllowing(Code::kNamespaceExists, client, ns, create.Finish());
   InsertAll(client, shared, options.threads, progress);
 
-  const auto index = bson::FromJson(R"({"name": "latest", "key": {"firm": 1, "issued": -1}})");
-  CreateIndex(client, ns, index);
-  AwaitIndexEverywhere(client, shared, index);
+  for (const std::string_view json : std::span(kIndexes).first(shared.invoices.dataset().indexes)) {
+    const bson::Document index = bson::FromJson(json);
+    CreateIndex(client, ns, index);
+    AwaitIndexEverywhere(client, shared, index);
+  }
   WriteLabel(client, shared, true);
   const uint64_t documents = shared.invoices.dataset().documents;
   for (uint64_t id = 1; id <= documents; ++id) shared.AddExisting({static_cast<InvoiceId>(id), 1});
 }
 
-// Earlier traffic is taken on trust: the ledger starts from the leader's revisions.
-void ReadBack(Client& client, SharedState& shared, int threads) {
+// By id. Only integers are in the order of the invoices, so other ids take one reader.
+std::vector<Revision> ReadInOneScan(Client& client, const SharedState& shared) {
+  bson::Builder find = Command("find", shared.ns.collection);
+  find.Open("projection").Add("rev", 1).Add("number", 1).Close();
+  const bson::Document command = find.Finish();
+  std::vector<Revision> revisions;
+  client.Retry([&] {
+    client.ForEach(shared.ns.database, command, [&](bson::View row) {
+      const size_t id = Invoices::IdOf(row);
+      revisions.resize(std::max(revisions.size(), id + 1));
+      revisions[id] = static_cast<Revision>(bson::ToInteger(bson::Field(row, "rev")));
+    });
+  });
+  return revisions;
+}
+
+std::vector<Revision> ReadInSlices(Client& client, const SharedState& shared, int threads) {
   const bson::Document last = LastDocument(client, shared, shared.ns.collection);
   std::vector<Revision> revisions(
       static_cast<InvoiceId>(bson::ExactInteger(last["_id"]).value_or(0)) + 1UL);
@@ -112,6 +147,14 @@ void ReadBack(Client& client, SharedState& shared, int threads) {
       });
     });
   });
+  return revisions;
+}
+
+// Earlier traffic is taken on trust: the ledger starts from the leader's revisions.
+void ReadBack(Client& client, SharedState& shared, int threads) {
+  const std::vector<Revision> revisions = shared.invoices.dataset().ids == Ids::kInteger
+                                              ? ReadInSlices(client, shared, threads)
+                                              : ReadInOneScan(client, shared);
   for (size_t id = 1; id < revisions.size(); ++id) {
     if (revisions[id] != kAbsent) shared.AddExisting({static_cast<InvoiceId>(id), revisions[id]});
   }

@@ -61,6 +61,34 @@ void AddJob(bson::Builder& out, const Timeline& timeline, const Results& results
   out.Close();
 }
 
+// Compactions lag behind writes, so a short run counts too few bytes.
+void AddDisks(bson::Builder& out, const Timeline& timeline, const Results& results) {
+  const Window window = timeline.Between(results.warm, results.before_end);
+  const auto writes = static_cast<double>(window.answered[kWrite]);
+  out.OpenArray("disks");
+  for (const DiskUse& after : results.disks_before_end) {
+    const auto before = std::ranges::find(results.disks_warm, after.member, &DiskUse::member);
+    if (writes == 0 || before == results.disks_warm.end() || before->pid != after.pid) continue;
+    const auto each = [&](int64_t DiskUse::* bytes) {
+      return std::round(static_cast<double>(after.*bytes - (*before).*bytes) / writes);
+    };
+    out.PushOpen().Add("member", after.member);
+    out.Add("writtenPerWrite", each(&DiskUse::written_bytes));
+    out.Add("readPerWrite", each(&DiskUse::read_bytes)).Close();
+  }
+  out.Close();
+}
+
+std::string DisksText(bson::View report) {
+  std::vector<double> written;
+  for (const auto& disk : report["disks"].AsView()) {
+    written.push_back(NumberIn(disk.value.AsView(), "writtenPerWrite"));
+  }
+  if (written.empty() || std::ranges::max(written) == 0) return "";  // Its files are in memory.
+  return fmt::format("For each write before any job, members wrote {:.0f} bytes to disk.\n",
+                     fmt::join(written, ", "));
+}
+
 void AddAudit(bson::Builder& out, const MemberAudit& audit) {
   out.PushOpen().Add("member", audit.address).Add("ok", audit.problem.empty());
   out.Add("documents", audit.documents).Add("firms", audit.firms).OpenArray("validIndexes");
@@ -176,6 +204,7 @@ bson::Document Report(const Options& options, const SharedState& shared, const T
   out.OpenArray("problems");
   for (const std::string& problem : problems) out.Push(problem);
   AddPeriod(out.Close(), "before", timeline, results.warm, results.before_end);
+  AddDisks(out, timeline, results);
   out.OpenArray("jobs");
   for (const JobTimes& job : results.jobs) AddJob(out, timeline, results, job);
   out.Close().OpenArray("audit");
@@ -195,7 +224,7 @@ std::string ReportText(bson::View report) {
   if (!report["loadSeconds"].missing()) {
     text += fmt::format("Loading took {:.1f} s. ", NumberIn(report, "loadSeconds"));
   }
-  text += GeneratorText(report);
+  text += GeneratorText(report) + DisksText(report);
   text += fmt::format("{} answers checked: {} wrong, {} requests failed, {} attempts retried.\n",
                       report["checked"].AsInt64(), report["wrong"].AsInt64(),
                       report["failed"].AsInt64(), report["retried"].AsInt64());

@@ -20,6 +20,13 @@ struct JobTimes {
   int64_t peak_backlog = 0;
 };
 
+// A member's counts since it started.
+struct DiskUse {
+  std::string member;
+  int64_t pid = 0;
+  int64_t written_bytes = 0, read_bytes = 0;
+};
+
 struct Results {
   std::optional<Seconds> load;
   int64_t started_millis = 0;
@@ -27,6 +34,7 @@ struct Results {
   Deadline before_end;
   Deadline ended;
   double generator_cores = 0;
+  std::vector<DiskUse> disks_warm, disks_before_end;  // Of the members that answered.
   std::vector<JobTimes> jobs;
   std::vector<MemberAudit> audits;
   std::vector<std::string> failures;  // Of a job, or of the audit as a whole.

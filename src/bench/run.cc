@@ -33,6 +33,28 @@ Deadline Pass(const Timeline& timeline, const Supervisor& supervisor, Deadline f
   return end;
 }
 
+// It asks from a thread of its own, so a member that hangs delays only the report.
+std::future<std::vector<DiskUse>> AskDisks(Client& client, bool underway) {
+  return std::async(std::launch::async, [topology = client.topology(), underway] {
+    std::vector<DiskUse> disks;
+    Client asker(topology);
+    for (const client::Server& server : topology->Current().Members()) {
+      if (!underway || !server.serves() || !topology->Current().Reaches(server.address)) continue;
+      try {
+        const bson::Document status =
+            asker.RunOn(server.address, "admin", client::Command("serverStatus", 1).Finish());
+        const bson::View engine = bson::ToDocument(bson::Field(status, "storageEngine"));
+        disks.push_back({server.address, bson::ToInteger(bson::Field(status, "pid")),
+                         bson::ToInteger(bson::Field(engine, "diskWrittenBytes")),
+                         bson::ToInteger(bson::Field(engine, "diskReadBytes"))});
+      } catch (const Error&) {
+        continue;  // It is down, or of an earlier release, or the login may not ask.
+      }
+    }
+    return disks;
+  });
+}
+
 // Runs one job, and times it.
 class JobRunner {
  public:
@@ -159,7 +181,9 @@ bson::Document Run(Client& client, const Options& options, const Hooks& hooks) {
   results.started_millis = WallMillis();
   const Seconds cpu_before = CpuTime();
   results.warm = Pass(timeline, supervisor, timeline.start(), options.warm_up);
+  auto disks_warm = AskDisks(client, shared.peer.underway);
   results.ended = results.before_end = Pass(timeline, supervisor, results.warm, options.before);
+  auto disks_before_end = AskDisks(client, shared.peer.underway);
   for (const JobKind kind : first ? options.jobs : std::vector<JobKind>()) {
     if (!Survive(results, "the job", [&] {
           results.jobs.push_back(JobRunner(client, shared, options, hooks).Run(kind));
@@ -173,6 +197,8 @@ bson::Document Run(Client& client, const Options& options, const Hooks& hooks) {
   results.generator_cores = (CpuTime() - cpu_before) / (Clock::now() - timeline.start());
   traffic.Stop();
   supervisor.Stop();
+  results.disks_warm = disks_warm.get();
+  results.disks_before_end = disks_before_end.get();
 
   if (options.audit) {
     hooks.say("Comparing each firm's totals with the generator's, and validating, on every member");

@@ -124,8 +124,8 @@ void Workload::Begin(Session& session, Direction direction) {
 void Workload::AddFilter(bson::Builder& command, const Session& session) {
   command.Open("filter");
   if (session.kind == Kind::kFindOne) {
-    command.Add("_id", int64_t{session.target.version.id}).Close();
-    command.Add("limit", 1).Add("singleBatch", true);
+    shared_.invoices.AddId(command, session.target.version.id);
+    command.Close().Add("limit", 1).Add("singleBatch", true);
   } else if (session.kind == Kind::kFindStatus) {
     command.Add("firm", session.target.firm).Add("status", session.status).Close();
     command.Open("sort").Add("due", 1).Close().Add("batchSize", INT32_MAX);
@@ -154,7 +154,8 @@ void Workload::AddWrite(bson::Builder& command, const Session& session) {
   const Version version = session.target.version;
   const auto open_statement = [&](const char* name, const char* list) {
     command.Add(name, shared_.ns.collection).OpenArray(list).PushOpen();
-    command.Open("q").Add("_id", int64_t{version.id}).Close();
+    shared_.invoices.AddId(command.Open("q"), version.id);
+    command.Close();
   };
   if (session.kind == Kind::kInsert) {
     scratch_.clear();

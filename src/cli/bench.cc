@@ -20,6 +20,11 @@ const std::map<std::string, std::vector<JobKind>> kJobs = {{"none", {}},
                                                            {"migrate", {JobKind::kMigration}}};
 const std::map<std::string, Reads> kReads = {
     {"spread", Reads::kSpread}, {"causal", Reads::kCausal}, {"leader", Reads::kLeader}};
+const std::map<std::string, bench::Ids> kIds = {{"integer", bench::Ids::kInteger},
+                                                {"objectid", bench::Ids::kObjectId},
+                                                {"random", bench::Ids::kRandom}};
+// The share of updates, in traffic that only writes.
+const std::map<std::string, double> kMixes = {{"half-inserts", 0.5}, {"small-updates", 0.9}};
 
 void AddSeconds(CLI::App& command, const std::string& name, bench::Seconds& value,
                 const std::string& help) {
@@ -51,6 +56,14 @@ class Bench : public SetOptions {
       std::ranges::copy(kJobs.at(job), std::back_inserter(options_.jobs));
     }
     options_.traffic.mix.reads = kReads.at(reads_);
+    options_.dataset.ids = kIds.at(ids_);
+    if (queries_ && (ids_ != "integer" || options_.dataset.indexes != 1)) {
+      throw CLI::ValidationError("--queries takes neither --ids nor --indexes");
+    }
+    if (!mix_.empty()) {
+      options_.traffic.mix.write_share = 1;
+      options_.traffic.mix.update_share = kMixes.at(mix_);
+    }
     if (options_.part.index >= options_.part.count ||
         options_.part.count > options_.dataset.firms) {
       throw CLI::ValidationError("--part must be below --parts, which must not exceed --firms");
@@ -82,6 +95,10 @@ class Bench : public SetOptions {
         ->check(CLI::Range(bench::Dataset::kMinDocumentBytes, 1'000'000));
     command.add_option("--firms", dataset.firms, "Firms, with Zipf skew")
         ->check(CLI::Range(1, 1'000'000));
+    command.add_option("--ids", ids_, "What _id is: integer, objectid or random")
+        ->check(CLI::IsMember(kIds));
+    command.add_option("--indexes", dataset.indexes, "Indexes besides _id's and the job's")
+        ->check(CLI::Range(1, bench::Dataset::kMaxIndexes));
     command.add_option("--seed", dataset.seed, "Decides the data and the requests");
     command.add_flag("--reuse", options_.load.reuse, "Keep the data of an earlier run, if any");
     command.add_option("--format", options_.load.format, "The storage format to load into")
@@ -122,6 +139,9 @@ class Bench : public SetOptions {
         .add_option("--update-share", traffic.mix.update_share,
                     "The fraction of writes that update")
         ->check(CLI::Range(0.0, 1.0));
+    command.add_option("--mix", mix_, "Only writes: half-inserts, or small-updates for 90% of those")
+        ->check(CLI::IsMember(kMixes))
+        ->excludes("--write-share", "--update-share");
     command.add_option("--by-id-share", traffic.mix.by_id_share, "The fraction of reads by _id")
         ->check(CLI::Range(0.0, 1.0));
     command
@@ -164,6 +184,8 @@ class Bench : public SetOptions {
   bench::Options options_;
   std::string ns_ = options_.ns.Full();
   std::vector<std::string> jobs_ = {"index"};
+  std::string ids_ = "integer";
+  std::string mix_;
   std::string reads_ = "spread";
   bool load_only_ = false;
   bool queries_ = false;

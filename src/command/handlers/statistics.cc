@@ -72,6 +72,15 @@ void AddTraffic(bson::Builder& reply, const wire::Server::Statistics& traffic) {
   reply.Add("command", counters::commands.value()).Close();
 }
 
+// As the kernel counts them: all of this process's files, and none that are only in memory.
+void AddDiskBytes(bson::Builder& reply) {
+  std::ifstream counts("/proc/self/io");
+  std::map<std::string, int64_t> by_name;
+  for (std::string name; counts >> name;) counts >> by_name[name];
+  reply.Add("diskReadBytes", by_name["read_bytes:"]);
+  reply.Add("diskWrittenBytes", by_name["write_bytes:"]);
+}
+
 void AddStorage(bson::Builder& reply, member::Member& member) {
   const store::Statistics store = member.store().statistics();
   reply.Open("storageEngine").Add("name", "underway").Add("persistent", true);
@@ -82,6 +91,7 @@ void AddStorage(bson::Builder& reply, member::Member& member) {
   reply.Add("coveredBytes", store.columns.covered_bytes);
   reply.Add("uncoveredBytes", store.columns.uncovered_bytes).Close();
   reply.Add("freeDiskBytes", member.store().HoldFiles()->FreeBytes());
+  AddDiskBytes(reply);
   reply.Add("writesSlowed", store.writes_slowed).Close();
 }
 

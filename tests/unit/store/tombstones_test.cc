@@ -13,7 +13,7 @@ class TombstonesTest : public StoreTest {
  protected:
   TombstonesTest() {
     Create();
-    index_ = db_->CommitIndex(kNs, test::Spec("due", R"({"firm": 1, "due": 1})"));
+    db_->CommitIndex(kNs, test::Spec("due", R"({"firm": 1, "due": 1})"));
   }
 
   // Each job moves to a random time from `due` on.
@@ -32,7 +32,7 @@ class TombstonesTest : public StoreTest {
                  Direction direction = Direction::kForward) const {
     const uint64_t before = rocksdb::get_perf_context()->internal_delete_skipped_count;
     int found = 0;
-    for (Cursor cursor = view.ScanIndex(index_, KeyRange::Within(IntKey(firm)), direction);
+    for (Cursor cursor = view.ScanIndex(*view.ReadyIndexes().begin(), KeyRange::Within(IntKey(firm)), direction);
          cursor.Valid(); cursor.Next()) {
       ++found;
     }
@@ -42,7 +42,6 @@ class TombstonesTest : public StoreTest {
 
   uint64_t Count(int firm, int expected) { return Count(*db_->Current()->Find(kNs), firm, expected); }
 
-  catalog::IndexId index_ = 0;
   std::mt19937 random_{1};
 };
 
