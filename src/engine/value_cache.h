@@ -4,6 +4,9 @@
 // snapshot may use it only if it is no older. Every write passes through here before its step is
 // published, and a reader may add what it read only if no key of that bucket has been written since
 // its snapshot. Thread-safe; readers never wait.
+//
+// Items have checksums. An overlay that a leader made from a value gone wrong in its memory would
+// fit no member's tables, and all would take that for damage.
 #pragma once
 
 #include <absl/functional/function_ref.h>

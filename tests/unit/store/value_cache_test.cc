@@ -62,6 +62,27 @@ TEST(ValueCacheTest, RenamesItemsUnlessEitherKeyWasWrittenSince) {
   }
 }
 
+TEST(ValueCache, DropsAValueThatHasChangedInMemory) {
+  engine::ValueCache cache(1 << 20);
+  const auto add_damaged = [&](std::string_view key) {
+    cache.Write(key, 1, "value");
+    cache.Edit(key, 1, [](std::string_view held) {
+      const_cast<char&>(held[2]) ^= 1;  // NOLINT(*-const-cast)
+      return held;
+    });
+  };
+  add_damaged("a");
+  EXPECT_EQ(Get(cache, "a", 1), std::nullopt);
+  cache.Offer("a", 1, "value");
+  EXPECT_EQ(Get(cache, "a", 1), "value");
+
+  // A copy under another key is no better.
+  add_damaged("b");
+  cache.RenameItems(0, cache.bucket_count(), "b", 1, engine::ValueCache::Renaming::kMoveAll,
+                    [](std::string_view, bool) { return "a longer key"; });
+  EXPECT_EQ(Get(cache, "a longer key", 1), std::nullopt);
+}
+
 TEST_F(StoreTest, PointReadsAgreeWithScansAtEverySnapshotUnderWrites) {
   Create(kFormat2);
   Fill(0, 20, 8);
