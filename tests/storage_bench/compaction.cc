@@ -13,6 +13,7 @@
 #include "base/coding.h"
 #include "bench/invoices.h"
 #include "engine/compactor.h"
+#include "engine/levels.h"
 #include "engine/options.h"
 #include "engine/partitioner.h"
 #include "engine/status.h"
@@ -27,7 +28,6 @@ using engine::Require;
 constexpr size_t kValueBytes = 300;
 constexpr double kRecordBytes = kValueBytes + 18;  // With its key, filter and index.
 constexpr size_t kChangeBytes = 12;
-constexpr double kCompressedShare = 0.75;
 constexpr int kRounds = 5;
 constexpr int kReads = 20'000;
 
@@ -37,9 +37,13 @@ struct Settings {
   double flush_mb = 256;
   uint64_t records = 2'000'000;
   double turnover = 1;
+  double update_share = 0.5;
+  double compressed_share = 0.43;
   bool balance = false;
   bool uniform = false;
   bool changes = false;
+  bool scattered = false;
+  int levels = engine::kManyLevels;
   std::string options;
 };
 
@@ -64,9 +68,11 @@ class Model {
                                .scattered_updates = true,
                                .own_compactions = true},
                               engine::NewBlockCache(64 << 20), flush_bytes_, scheduler_));
+    options.num_levels = settings.levels;
     if (!settings.options.empty()) {
       options.level0_file_num_compaction_trigger = engine::CompactionLimits::kLevel0Tables;
       options.max_bytes_for_level_base = 8 * flush_bytes_;
+      options.num_levels = engine::kFewLevels;
       Require(rocksdb::GetOptionsFromString(options, settings.options, &options), "read options");
     }
     options.compression = rocksdb::kNoCompression;
@@ -94,7 +100,7 @@ class Model {
   void Run() {
     Load();
     const auto writes = static_cast<uint64_t>(settings_.turnover * Count() / kRounds);
-    const auto per_flush = static_cast<uint64_t>(kCompressedShare * Scaled(flush_bytes_));
+    const auto per_flush = static_cast<uint64_t>(settings_.compressed_share * Scaled(flush_bytes_));
     uint64_t unflushed = 0;
     for (int round = 0; round < kRounds; ++round) {
       const double before = written_;
@@ -104,9 +110,10 @@ class Model {
         unflushed = 0;
         Flush();
       }
-      fmt::print("{:6.0f} B for each write, {:4.2f} of the live size, {} tables\n",
+      fmt::print("{:6.0f} B for each write, {:4.2f} of the live size, {} tables, {:.1f} runs\n",
                  (written_ - before) / writes * stored_bytes_ / kRecordBytes,
-                 Size() / (Count() * kRecordBytes), Tables());
+                 Size() / (Count() * kRecordBytes), Tables(), runs_ / flushes_);
+      runs_ = flushes_ = 0;
       std::fflush(stdout);
     }
     fmt::print("{:.2f} tables read for each document\n", TablesRead());
@@ -116,9 +123,10 @@ class Model {
   uint64_t Scaled(uint64_t bytes) const { return static_cast<uint64_t>(bytes * scale_); }
   double Count() const { return static_cast<double>(end_ - oldest_); }
 
-  static std::string Key(uint64_t id) {
+  std::string Key(uint64_t id) const {
+    constexpr uint32_t kOdd = 0x9e3779b1;
     std::string key(4, '\0');
-    PutBigEndian32(key, id);
+    PutBigEndian32(key, settings_.scattered ? id * kOdd : id);
     return key;
   }
 
@@ -134,7 +142,7 @@ class Model {
   // As the load generator does. Returns the bytes.
   uint64_t Write() {
     const double dice = random_.Fraction();
-    if (dice < 0.5) {
+    if (dice < settings_.update_share) {
       const double age = std::pow(random_.Fraction(), settings_.uniform ? 1 : 4);
       const std::string key = Key(end_ - 1 - static_cast<uint64_t>(age * Count()));
       const std::string_view value(value_.data(), settings_.changes ? kChangeBytes : kValueBytes);
@@ -142,7 +150,7 @@ class Model {
               "update");
       return key.size() + value.size();
     }
-    const bool deletes = settings_.balance && dice >= 0.75;
+    const bool deletes = settings_.balance && dice >= (1 + settings_.update_share) / 2;
     Require(deletes ? db_->Delete(no_log_, Key(oldest_++)) : db_->Put(no_log_, Key(end_++), value_),
             "write");
     return deletes ? kChangeBytes : kValueBytes;
@@ -172,6 +180,20 @@ class Model {
       std::this_thread::sleep_for(std::chrono::microseconds(200));
     }
     written_ = test::IoCount("wchar:");
+    CountRuns();
+  }
+
+  // That a seek must look into.
+  void CountRuns() {
+    rocksdb::ColumnFamilyMetaData tables;
+    db_->GetColumnFamilyMetaData(&tables);
+    const std::string key = Key(oldest_ + random_.Below(end_ - oldest_));
+    for (const rocksdb::LevelMetaData& level : tables.levels) {
+      for (const auto& table : level.files) {
+        runs_ += table.smallestkey <= key && key <= table.largestkey ? 1 : 0;
+      }
+    }
+    ++flushes_;
   }
 
   double TablesRead() {
@@ -185,7 +207,7 @@ class Model {
   }
 
   const Settings settings_;
-  const double stored_bytes_ = kCompressedShare * settings_.document_bytes;
+  const double stored_bytes_ = settings_.compressed_share * settings_.document_bytes;
   const double scale_ = settings_.records * kRecordBytes / (settings_.documents * stored_bytes_);
   const uint64_t flush_bytes_ = static_cast<uint64_t>(settings_.flush_mb * (1 << 20));
   const std::string value_ = std::string(kValueBytes, 'x');
@@ -202,6 +224,7 @@ class Model {
   uint64_t oldest_ = 0;
   uint64_t end_ = 0;
   double written_ = 0;
+  double runs_ = 0, flushes_ = 0;  // In this round.
 };
 
 }  // namespace
@@ -219,6 +242,10 @@ int main(int argc, char** argv) {
   app.add_flag("--balance", settings.balance, "Delete as many as are inserted");
   app.add_flag("--uniform", settings.uniform, "Update old documents as often as new ones");
   app.add_flag("--changes", settings.changes, "Store an update's change, not its document");
+  app.add_flag("--scattered", settings.scattered, "New keys fall anywhere, as an index's do");
+  app.add_option("--levels", settings.levels);
+  app.add_option("--update-share", settings.update_share);
+  app.add_option("--compressed-share", settings.compressed_share, "What a table takes of a document");
   app.add_option("--options", settings.options,
                  "RocksDB's, as a=b;c=d. Its own picker then compacts");
   CLI11_PARSE(app, argc, argv);
