@@ -73,7 +73,8 @@ void Invoices::AddId(bson::Builder& builder, InvoiceId id) const {
     // The second, the server, and that server's counter.
     const uint64_t server = Stream(id % kServers, kServer).Next();
     StoreAt(bytes.data(), __builtin_bswap32(kFirstIssuedMillis / 1000 + id / kInsertsPerSecond));
-    StoreAt(&bytes[4], __builtin_bswap64(server << 24 | ((server >> 40) + id / kServers) % (1 << 24)));
+    StoreAt(&bytes[4],
+            __builtin_bswap64(server << 24 | ((server >> 40) + id / kServers) % (1 << 24)));
     builder.Add("_id", bson::Value(bson::Type::kObjectId, {bytes.data(), 12}));
   } else {
     Random random = Stream(id, kUuid);

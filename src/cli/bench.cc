@@ -139,7 +139,8 @@ class Bench : public SetOptions {
         .add_option("--update-share", traffic.mix.update_share,
                     "The fraction of writes that update")
         ->check(CLI::Range(0.0, 1.0));
-    command.add_option("--mix", mix_, "Only writes: half-inserts, or small-updates for 90% of those")
+    command
+        .add_option("--mix", mix_, "Only writes: half-inserts, or small-updates for 90% of those")
         ->check(CLI::IsMember(kMixes))
         ->excludes("--write-share", "--update-share");
     command.add_option("--by-id-share", traffic.mix.by_id_share, "The fraction of reads by _id")

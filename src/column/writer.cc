@@ -20,8 +20,8 @@ constexpr uint32_t kFirstGroupDivisor = 8;
 constexpr uint32_t kGroupsPerTree = 32;
 constexpr uint64_t kUsualErrorBytes = 4 << 10;  // A row's place in the table is known to a block.
 constexpr uint64_t kUsualStoredPercent = 70;
-constexpr uint64_t kEntryBytes = 16;            // In the directory, besides the name.
-constexpr uint32_t kLeastRows = 16;  // Fewer are read from the table as fast, if they are short.
+constexpr uint64_t kEntryBytes = 16;  // In the directory, besides the name.
+constexpr uint32_t kLeastRows = 16;   // Fewer are read from the table as fast, if they are short.
 
 // Values are short up to these means. The first fits a name, and the second a digest in hex.
 constexpr double kShortProseBytes = 32;
@@ -163,7 +163,8 @@ void Writer::EndGroup(uint64_t table_bytes) {
   // Dense blocks take as little as half the bytes, and no less time to read. So they count as the
   // documents usually would under LZ4.
   const uint64_t stored = std::max(table_bytes, table_start_) - table_start_;
-  WriteGroup(std::clamp(document_bytes_ * kUsualStoredPercent / 100, stored, 2 * stored)).Put(index_);
+  WriteGroup(std::clamp(document_bytes_ * kUsualStoredPercent / 100, stored, 2 * stored))
+      .Put(index_);
   tree_->NextGroup(rows_);
   keys_ = {};
   overlays_ = {};

@@ -39,7 +39,9 @@ struct Tables {
   std::array<Container, dense::kMostDepth> open;
 };
 
-size_t BytesIn(uint64_t number) { return ((63 ^ __builtin_clzll(number | 1)) + 8) / 8 - (number == 0 ? 1 : 0); }
+size_t BytesIn(uint64_t number) {
+  return ((63 ^ __builtin_clzll(number | 1)) + 8) / 8 - (number == 0 ? 1 : 0);
+}
 
 uint64_t Hash(const char* bytes, size_t size) {
   const size_t first = std::min(size, sizeof(uint64_t));

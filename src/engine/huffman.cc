@@ -14,10 +14,10 @@ namespace {
 constexpr int kMostBits = 11;
 constexpr size_t kTableSize = size_t{1} << kMostBits;
 constexpr size_t kBytesPerWord = 5;  // Their codes fit in a word, from any bit of its first byte.
-constexpr size_t kStreams = 4;  // They take the bytes in turn, so that their lookups overlap.
+constexpr size_t kStreams = 4;       // They take the bytes in turn, so that their lookups overlap.
 constexpr size_t kRoundBytes = kStreams * kBytesPerWord;
-constexpr size_t kGroups = 16;       // Of as many bytes each.
-constexpr uint32_t kNoCode = 0x80;   // As a length.
+constexpr size_t kGroups = 16;      // Of as many bytes each.
+constexpr uint32_t kNoCode = 0x80;  // As a length.
 constexpr uint64_t kTextsPerCode = 32;
 // A byte that was seen once keeps its code for ten codes or so.
 constexpr uint32_t kWeight = 16;

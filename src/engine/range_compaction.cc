@@ -20,8 +20,9 @@ bool Overlaps(const Table& table, const TableRange& range) {
 // The next one that has tables, or else the last.
 size_t LevelBeneath(const rocksdb::ColumnFamilyMetaData& tables, size_t level) {
   const size_t last = tables.levels.size() - 1;
-  while (level < last && tables.levels[++level].files.empty()) continue;
-  return level;
+  size_t next = level + 1;
+  while (next < last && tables.levels[next].files.empty()) ++next;
+  return next;
 }
 
 }  // namespace
@@ -29,8 +30,8 @@ size_t LevelBeneath(const rocksdb::ColumnFamilyMetaData& tables, size_t level) {
 TableRange TableRange::Around(const rocksdb::ColumnFamilyMetaData& tables, std::string_view key) {
   const std::vector<Table>& last = tables.levels.back().files;
   if (last.empty()) return {};
-  const auto next = std::ranges::upper_bound(last.begin() + 1, last.end(), key, {},
-                                             &Table::smallestkey);
+  const auto next =
+      std::ranges::upper_bound(last.begin() + 1, last.end(), key, {}, &Table::smallestkey);
   return {next == last.begin() + 1 ? "" : next[-1].smallestkey,
           next == last.end() ? "" : next->smallestkey};
 }
@@ -56,8 +57,8 @@ CompactionInput InputOf(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
   return input;
 }
 
-bool CompactRangeDown(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
-                      const TableRange& range, const std::function<bool()>& go_on) {
+bool CompactRangeDown(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const TableRange& range,
+                      const std::function<bool()>& go_on) {
   std::vector<std::string> ends;
   for (const std::string& key : {range.begin, range.end}) {
     if (!key.empty()) ends.push_back(key);

@@ -32,7 +32,7 @@ CompactionInput InputOf(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
 
 // False if another compaction is in the way, or this one fails or is given up because `go_on` no
 // longer holds. The database's listener hears of any failure that matters.
-bool CompactRangeDown(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
-                      const TableRange& range, const std::function<bool()>& go_on);
+bool CompactRangeDown(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family, const TableRange& range,
+                      const std::function<bool()>& go_on);
 
 }  // namespace underway::engine

@@ -76,8 +76,8 @@ struct Cursor::State {
         return Over(std::move(stored), settling, bounded);
       };
       const uint64_t least = options.fill_cache ? kLeastGapTombstones : kLeastScannedGapTombstones;
-      iterator =
-          uses_gaps ? OverGaps(open, database->gaps(), family, epoch, options, least) : open(options);
+      iterator = uses_gaps ? OverGaps(open, database->gaps(), family, epoch, options, least)
+                           : open(options);
       iterator = Over(std::move(iterator), changes, options);
     }
     return *iterator;

@@ -245,7 +245,8 @@ int main(int argc, char** argv) {
   app.add_flag("--scattered", settings.scattered, "New keys fall anywhere, as an index's do");
   app.add_option("--levels", settings.levels);
   app.add_option("--update-share", settings.update_share);
-  app.add_option("--compressed-share", settings.compressed_share, "What a table takes of a document");
+  app.add_option("--compressed-share", settings.compressed_share,
+                 "What a table takes of a document");
   app.add_option("--options", settings.options,
                  "RocksDB's, as a=b;c=d. Its own picker then compacts");
   CLI11_PARSE(app, argc, argv);

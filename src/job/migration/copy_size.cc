@@ -45,7 +45,8 @@ void Weigh(std::string& block, engine::DenseCoder& coder, PackedBytes& total) {
   block.reserve(block.size() + kPaddingBytes);
   ByteBuffer dense;
   total.lz4 += static_cast<double>(lz4);
-  total.dense += static_cast<double>(coder.Append(block, dense) ? std::min(lz4, dense.size()) : lz4);
+  total.dense +=
+      static_cast<double>(coder.Append(block, dense) ? std::min(lz4, dense.size()) : lz4);
   block.clear();
 }
 

@@ -14,7 +14,8 @@ constexpr const char* kMoved = "MOVED";
 
 void GiveManyLevels(std::vector<rocksdb::ColumnFamilyDescriptor>& families) {
   for (size_t i = 0; i < families.size(); ++i) {
-    if (HoldsDocuments(static_cast<Family>(i))) families[i].options.num_levels = engine::kManyLevels;
+    if (HoldsDocuments(static_cast<Family>(i)))
+      families[i].options.num_levels = engine::kManyLevels;
   }
 }
 

@@ -21,8 +21,8 @@ uint64_t TombstonesSkipped() { return rocksdb::get_perf_context()->internal_dele
 // An edge lies just before its key. The base's far bound is the next gap, which it so never enters.
 class GapIterator final : public rocksdb::Iterator {
  public:
-  GapIterator(OpenIterator open, Gaps& gaps, Family family, Epoch snapshot, const rocksdb::ReadOptions& options,
-              uint64_t least_tombstones)
+  GapIterator(OpenIterator open, Gaps& gaps, Family family, Epoch snapshot,
+              const rocksdb::ReadOptions& options, uint64_t least_tombstones)
       : gaps_(gaps),
         family_(family),
         snapshot_(snapshot),
@@ -81,7 +81,8 @@ class GapIterator final : public rocksdb::Iterator {
     clutter_ += tombstones;
     clutter_ -= std::min<uint64_t>(clutter_, 1);
     if (clutter_ < kClutterPerNote || !options_.fill_cache) return;
-    gaps_.NoteClutter(family_, Valid() ? key().ToStringView() : begin(), std::exchange(clutter_, 0));
+    gaps_.NoteClutter(family_, Valid() ? key().ToStringView() : begin(),
+                      std::exchange(clutter_, 0));
   }
 
   bool StoppedAtGap() const { return before_gap_ && !base_->Valid() && base_->status().ok(); }
@@ -95,7 +96,8 @@ class GapIterator final : public rocksdb::Iterator {
         SeekUpTo(edge, !before_gap_ ? far : forward_ ? gap_.begin : gap_.end);
         if (!StoppedAtGap()) return;
       }
-      edge = passed = std::clamp<std::string_view>(forward_ ? gap_.end : gap_.begin, begin(), end());
+      edge = passed =
+          std::clamp<std::string_view>(forward_ ? gap_.end : gap_.begin, begin(), end());
     }
   }
 
@@ -130,14 +132,14 @@ class GapIterator final : public rocksdb::Iterator {
   bool forward_ = true;
   bool watched_ = false;
   bool before_gap_ = false;
-  uint64_t clutter_ = 0;  // Not yet noted.
+  uint64_t clutter_ = 0;   // Not yet noted.
   std::string last_edge_;  // Kept only while the prefix is watched.
 };
 
 }  // namespace
 
-std::unique_ptr<rocksdb::Iterator> OverGaps(OpenIterator open, Gaps& gaps, Family family, Epoch snapshot,
-                                            const rocksdb::ReadOptions& options,
+std::unique_ptr<rocksdb::Iterator> OverGaps(OpenIterator open, Gaps& gaps, Family family,
+                                            Epoch snapshot, const rocksdb::ReadOptions& options,
                                             uint64_t least_tombstones) {
   return std::make_unique<GapIterator>(open, gaps, family, snapshot, options, least_tombstones);
 }

@@ -18,8 +18,8 @@ using OpenIterator =
 // Over what `open` makes, which must show the store at `snapshot`. The bounds of `options` lie
 // within one section, and may change before a seek. It keeps one direction between seeks, and
 // reports runs of at least `least_tombstones`.
-std::unique_ptr<rocksdb::Iterator> OverGaps(OpenIterator open, Gaps& gaps, Family family, Epoch snapshot,
-                                            const rocksdb::ReadOptions& options,
+std::unique_ptr<rocksdb::Iterator> OverGaps(OpenIterator open, Gaps& gaps, Family family,
+                                            Epoch snapshot, const rocksdb::ReadOptions& options,
                                             uint64_t least_tombstones);
 
 }  // namespace underway::store

@@ -23,7 +23,9 @@ constexpr uint64_t kMaxPutsWithoutReport = 1 << 20;
 constexpr uint32_t kDeletesPerSample = 2039;
 constexpr size_t kMaxSamples = 256;
 
-uint64_t BytesOf(const auto& gap) { return kBytesPerGap + gap.first.size() + gap.second.end.size(); }
+uint64_t BytesOf(const auto& gap) {
+  return kBytesPerGap + gap.first.size() + gap.second.end.size();
+}
 
 }  // namespace
 
@@ -39,7 +41,8 @@ void Gaps::Slot::Watch() {
 
 Gaps::Map::iterator Gaps::FirstEndingAfter(Slot& slot, std::string_view key) {
   const auto after = slot.gaps.upper_bound(key);
-  return after != slot.gaps.begin() && std::prev(after)->second.end > key ? std::prev(after) : after;
+  return after != slot.gaps.begin() && std::prev(after)->second.end > key ? std::prev(after)
+                                                                          : after;
 }
 
 void Gaps::Add(Slot& slot, std::string begin, Known rest) {
@@ -61,7 +64,8 @@ void Gaps::Cut(Slot& slot, std::string_view begin, std::string_view end) {
     gap = Erase(slot, gap);
     const bool splits = first < begin && end < rest.end;
     if (splits) --rest.splits_left;
-    if (first < begin) Add(slot, std::move(first), {std::string(begin), rest.since, rest.splits_left});
+    if (first < begin)
+      Add(slot, std::move(first), {std::string(begin), rest.since, rest.splits_left});
     if (!splits || rest.splits_left >= 0) Add(slot, std::string(end), std::move(rest));
   }
 }

@@ -78,7 +78,7 @@ class Gaps {
     std::atomic<bool> watched = false;
     std::mutex mutex;  // Guards the rest.
     Map gaps;
-    std::string hand;  // Gaps are evicted in turn, from here on.
+    std::string hand;                                // Gaps are evicted in turn, from here on.
     std::deque<std::pair<Epoch, std::string>> puts;  // All those after `puts_after`.
     Epoch puts_after = 0;
     uint64_t puts_since_report = 0;

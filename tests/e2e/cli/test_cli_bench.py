@@ -61,6 +61,8 @@ def await_writes(collection, count=200):
         "--job=unique --reads=causal --balance",
         "--job=migrate --reads=leader",
         "--job=index --multiplex=200 --balance",
+        "--job=migrate --mix=small-updates --ids=random --indexes=10",
+        "--job=index --mix=half-inserts --ids=objectid --rate=600",
     ],
 )
 def test_a_run_reports_and_audits(shared_set, db, flags):
@@ -69,6 +71,7 @@ def test_a_run_reports_and_audits(shared_set, db, flags):
     [job] = report["jobs"]
     assert 0 < job["liveSeconds"] <= job["everywhereSeconds"]
     assert len(report["series"]) >= 2
+    assert len(report["disks"]) == 3
     stored = db.invoices.count_documents({})
     assert [member["documents"] for member in report["audit"]] == [stored] * 3
 

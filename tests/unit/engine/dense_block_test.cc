@@ -124,8 +124,8 @@ TEST_P(DenseBlockSeeds, DamageStaysWithinItsBuffers) {
 
 TEST(DenseBlock, KeepsEveryBitOfADouble) {
   std::vector<bson::Document> documents;
-  for (const double value : {0.0, -0.0, 0.1, 0.1 + 0.2, -12.34, 1e12, 999999999999.99, 1e300, 5e-324,
-                             std::bit_cast<double>(0x7ff0000000000001), -HUGE_VAL, 0.0}) {
+  for (const double value : {0.0, -0.0, 0.1, 0.1 + 0.2, -12.34, 1e12, 999999999999.99, 1e300,
+                             5e-324, std::bit_cast<double>(0x7ff0000000000001), -HUGE_VAL, 0.0}) {
     documents.push_back(bson::Builder().Add("x", value).Finish());
   }
   EXPECT_NE(RoundTrip(documents), 0);
@@ -186,10 +186,11 @@ TEST(DenseBlock, ItsFormatStays) {
        {"k2", invoice(1001, "abababbbbbbbbbbbbbbbbbbbbbbbbaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa")},
        {"k3", "overlay"}});
   DenseCoder coder;
-  EXPECT_EQ(Hex(Coded(coder, block).value()), "0d01000d269b01869f3f0f0ffee00e31803e9e00000d7072656b3102ffd007ffa02526fffe0205ff4204"
-"3202642f26060433076f7665726c6179e7001700010001000080bec21d00857787175257677765670c00"
-"0b000b008f71dc7ffb33aa0055551500cfbf798df5055515a82a00c75ef6795505ccaaaa0200af73bcdd"
-"16ccaa02550500");
+  EXPECT_EQ(Hex(Coded(coder, block).value()),
+            "0d01000d269b01869f3f0f0ffee00e31803e9e00000d7072656b3102ffd007ffa02526fffe0205ff4204"
+            "3202642f26060433076f7665726c6179e7001700010001000080bec21d00857787175257677765670c00"
+            "0b000b008f71dc7ffb33aa0055551500cfbf798df5055515a82a00c75ef6795505ccaaaa0200af73bcdd"
+            "16ccaa02550500");
 }
 
 TEST(DenseBlock, IsUsedOnlyWhileItBeatsLz4) {

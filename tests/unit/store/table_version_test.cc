@@ -80,7 +80,8 @@ class TableVersionTest : public StoreTest {
     auto* documents = handles[static_cast<size_t>(Family::kDocuments)];
     rocksdb::CompactRangeOptions settled;
     settled.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
-    for (int pass = 0; compact && pass < 2; ++pass) EXPECT_TRUE(db->CompactRange(settled, documents, nullptr, nullptr).ok());
+    for (int pass = 0; compact && pass < 2; ++pass)
+      EXPECT_TRUE(db->CompactRange(settled, documents, nullptr, nullptr).ok());
     rocksdb::ColumnFamilyMetaData listed;
     db->GetColumnFamilyMetaData(documents, &listed);
     std::map<std::string, int> tables;
@@ -112,7 +113,8 @@ TEST_F(TableVersionTest, BlocksAreDenseFromSetVersion9AndCopiesThenSaySo) {
   EXPECT_EQ(store().LeastSetVersion(), kSetVersion9);
   ExpectAllRead();
   std::vector<std::string> salvaged;
-  DamagedStore(copy).ReadDocuments(id(), [&](bson::View one) { salvaged.emplace_back(one.bytes()); });
+  DamagedStore(copy).ReadDocuments(id(),
+                                   [&](bson::View one) { salvaged.emplace_back(one.bytes()); });
   EXPECT_TRUE(Sorted(salvaged) == Sorted(written_));
 }
 

@@ -32,7 +32,8 @@ class TombstonesTest : public StoreTest {
                  Direction direction = Direction::kForward) const {
     const uint64_t before = rocksdb::get_perf_context()->internal_delete_skipped_count;
     int found = 0;
-    for (Cursor cursor = view.ScanIndex(*view.ReadyIndexes().begin(), KeyRange::Within(IntKey(firm)), direction);
+    for (Cursor cursor = view.ScanIndex(*view.ReadyIndexes().begin(),
+                                        KeyRange::Within(IntKey(firm)), direction);
          cursor.Valid(); cursor.Next()) {
       ++found;
     }
@@ -40,7 +41,9 @@ class TombstonesTest : public StoreTest {
     return rocksdb::get_perf_context()->internal_delete_skipped_count - before;
   }
 
-  uint64_t Count(int firm, int expected) { return Count(*db_->Current()->Find(kNs), firm, expected); }
+  uint64_t Count(int firm, int expected) {
+    return Count(*db_->Current()->Find(kNs), firm, expected);
+  }
 
   std::mt19937 random_{1};
 };
