@@ -109,7 +109,8 @@ set_source_files_properties(src/web/dashboard.cc PROPERTIES OBJECT_DEPENDS "${as
                             COMPILE_DEFINITIONS ASSETS_DIRECTORY="${CMAKE_SOURCE_DIR}/src/web/assets")
 module(bench client)
 module(mirror client index)
-module(cli archive command web mirror bench)
+module(fleet mirror)
+module(cli archive command web fleet bench)
 
 add_executable(underway src/cli/main.cc)
 target_link_libraries(underway uw_cli)

@@ -19,7 +19,7 @@ export TSAN_OPTIONS := halt_on_error=1 intercept_memcmp=0 history_size=7 suppres
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 
-.PHONY: underway configure programs python mongodb rclone older-release setup test test-unit test-e2e test-known \
+.PHONY: underway configure programs python mongodb rclone promtool older-release setup test test-unit test-e2e test-known \
   test-changed test-clients lint lint-quick tidy demo compare install package clean
 
 underway: configure
@@ -44,12 +44,16 @@ mongodb:
 rclone:
 	@tools/rclone-env.sh
 
+# A test checks the alert rules with it.
+promtool:
+	@tools/promtool-env.sh
+
 older-release:
 	@tools/older-release.sh 0.6.1 >/dev/null
 	@tools/older-release.sh 0.6.0 >/dev/null
 
 # Installs all that the checks need, so that they can then run side by side.
-setup: python mongodb rclone
+setup: python mongodb rclone promtool
 	tools/install-packages.sh build lint browser
 	tools/node-env.sh tools/javascript javascript
 	tools/clients-env.sh
@@ -64,7 +68,7 @@ test-unit: configure
 
 # TESTS names files or folders, and MARKS is an expression of pytest's marks. Without it, the timed
 # tests run last, by themselves. pytest exits with 5 if a pass has no test.
-test-e2e: underway python mongodb rclone older-release
+test-e2e: underway python mongodb rclone promtool older-release
 	@tools/install-packages.sh browser
 ifeq ($(MARKS),)
 	$(PYTEST) --durations=10 --save-longest=$(BUILD)/longest.txt -m "not timed" $(TESTS) || [ $$? = 5 ]

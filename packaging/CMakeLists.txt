@@ -9,11 +9,14 @@ foreach(package ${packages})
   file(REAL_PATH /usr/share/doc/${package}/copyright notices)
   install(FILES ${notices} DESTINATION share/doc/underway/licenses RENAME ${package})
 endforeach()
-install(FILES underway.conf DESTINATION share/doc/underway/examples)
-# The unit names its own binary: systemd would look in /usr/local/bin first.
-install(CODE "configure_file(${CMAKE_CURRENT_SOURCE_DIR}/underway.service.in
-                             ${CMAKE_CURRENT_BINARY_DIR}/underway.service @ONLY)")
-install(FILES ${CMAKE_CURRENT_BINARY_DIR}/underway.service DESTINATION lib/systemd/system)
+install(FILES underway.conf archive.conf rollout.conf alerts.yml
+        DESTINATION share/doc/underway/examples)
+# A unit names its own binary: systemd would look in /usr/local/bin first.
+foreach(unit underway underway-archive@ underway-rollout)
+  install(CODE "configure_file(${CMAKE_CURRENT_SOURCE_DIR}/${unit}.service.in
+                               ${CMAKE_CURRENT_BINARY_DIR}/${unit}.service @ONLY)")
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${unit}.service DESTINATION lib/systemd/system)
+endforeach()
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME underway.conf)
 
 set(CPACK_GENERATOR DEB)

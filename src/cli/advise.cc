@@ -9,6 +9,8 @@
 #include "cli/tasks.h"
 #include "cli/terminal.h"
 #include "client/shapes.h"
+#include "fleet/fleet_file.h"
+#include "fleet/observe.h"
 
 namespace underway::cli {
 namespace {
@@ -24,24 +26,48 @@ struct Usage {
 };
 using Usages = std::map<std::pair<std::string, std::string>, Usage>;  // By namespace and name.
 
-void AddUses(Client& client, const std::string& address, const client::Namespace& ns, Usages& all) {
-  bson::Builder command = Command("aggregate", ns.collection);
-  command.OpenArray("pipeline").PushOpen().Open("$indexStats").Close().Close().Close();
-  client.ForEachOn(address, ns.database, command.Open("cursor").Close().Finish(),
-                   [&](bson::View row) {
-                     const std::string name(ToString(Field(row, "name")));
-                     const bson::View accesses = ToDocument(Field(row, "accesses"));
-                     const bson::View spec = ToDocument(Field(row, "spec"));
-                     Usage& usage = all[{ns.Full(), name}];
-                     usage.uses += ToInteger(Field(accesses, "ops"));
-                     if (const bson::Value since = accesses["since"]; since.is(bson::Type::kDate)) {
-                       usage.since_ms = std::max(usage.since_ms, since.AsDate());
-                     }
-                     usage.hidden = IsTruthy(spec["hidden"]);
-                     usage.needed = usage.needed || name == "_id_" || IsTruthy(spec["unique"]) ||
-                                    IsTruthy(spec["prepareUnique"]) || IsTruthy(row["building"]) ||
-                                    !spec["expireAfterSeconds"].missing();
-                   });
+void AddUse(const std::string& ns, bson::View row, Usages& all) {
+  const std::string name(ToString(Field(row, "name")));
+  const bson::View accesses = ToDocument(Field(row, "accesses"));
+  const bson::View spec = ToDocument(Field(row, "spec"));
+  Usage& usage = all[{ns, name}];
+  usage.uses += ToInteger(Field(accesses, "ops"));
+  if (const bson::Value since = accesses["since"]; since.is(bson::Type::kDate)) {
+    usage.since_ms = std::max(usage.since_ms, since.AsDate());
+  }
+  usage.hidden = IsTruthy(spec["hidden"]);
+  usage.needed = usage.needed || name == "_id_" || IsTruthy(spec["unique"]) ||
+                 IsTruthy(spec["prepareUnique"]) || IsTruthy(row["building"]) ||
+                 !spec["expireAfterSeconds"].missing();
+}
+
+// Of one set.
+struct Findings {
+  std::vector<client::Shape> shapes;
+  std::vector<std::pair<std::string, bson::Document>> index_rows;  // With their namespaces.
+  std::vector<std::string> silent;
+};
+
+Findings Gather(Client& client, const std::string& scope, size_t shapes) {
+  const std::vector<client::Namespace> collections = CollectionsIn(client, scope);
+  if (scope.find('.') != std::string::npos) {  // It must exist.
+    const client::Namespace& ns = collections.front();
+    client.Run(ns.database, Command("collStats", ns.collection).Finish());
+  }
+  Findings found;
+  std::vector<std::string> serving;
+  for (const client::Server& server : client.topology()->Settled().Members()) {
+    (server.serves() ? serving : found.silent).push_back(server.address);
+  }
+  found.shapes = ListShapes(client, serving, scope, shapes, found.silent);
+  for (const std::string& address : serving) {
+    for (const client::Namespace& ns : collections) {
+      for (bson::Document& row : fleet::IndexStatistics(client, address, ns)) {
+        found.index_rows.emplace_back(ns.Full(), std::move(row));
+      }
+    }
+  }
+  return found;
 }
 
 // As `index create` takes it.
@@ -85,31 +111,33 @@ std::string ShapesText(const std::vector<client::Shape>& shapes) {
 
 }  // namespace
 
-void Advise::AddTo(CLI::App& command) {
+void AdviceOptions::AddTo(CLI::App& command) {
   command.add_option("scope", scope, "DATABASE.COLLECTION or DATABASE; by default the whole set");
   command.add_option("--limit", limit, "How many shapes of query to list")
       ->check(CLI::Range(1, 1000));
-  SetOptions::AddTo(command);
 }
 
-bool Advise::Run() const {
-  Client client(Uri());
-  const std::vector<client::Namespace> collections = CollectionsIn(client, scope);
-  if (scope.find('.') != std::string::npos) {  // It must exist.
-    const client::Namespace& ns = collections.front();
-    client.Run(ns.database, Command("collStats", ns.collection).Finish());
-  }
-  std::vector<std::string> serving, silent;
-  for (const client::Server& server : client.topology()->Settled().Members()) {
-    (server.serves() ? serving : silent).push_back(server.address);
-  }
-  const std::vector<client::Shape> shapes = ListShapes(client, serving, scope, limit, silent);
+bool AdviceOptions::Run(const std::vector<client::Uri>& sets, const CommonOptions& options) const {
+  std::vector<Findings> findings(sets.size());
+  const size_t asked = sets.size() > 1 ? 4 * limit : limit;  // One may rank high only in the sum.
+  const auto failures = fleet::ForEachSet(
+      sets, [&](size_t i, Client& client) { findings[i] = Gather(client, scope, asked); });
+  std::vector<client::Shape> shapes;
+  std::vector<std::string> silent;
   Usages usages;
-  for (const std::string& address : serving) {
-    for (const client::Namespace& ns : collections) AddUses(client, address, ns, usages);
+  size_t failed = 0;
+  for (size_t i = 0; i < sets.size(); ++i) {
+    if (const std::optional<Error>& failure = failures[i]) {
+      if (++failed == sets.size()) throw Error(*failure);
+      silent.push_back(fmt::format("{} ({})", fleet::SetName(sets[i]), failure->what()));
+    }
+    std::ranges::move(findings[i].shapes, std::back_inserter(shapes));
+    std::ranges::move(findings[i].silent, std::back_inserter(silent));
+    for (const auto& [ns, row] : findings[i].index_rows) AddUse(ns, row, usages);
   }
+  shapes = client::SumShapes(shapes, limit);
 
-  bson::Builder result = Command("ok", true);
+  bson::Builder result = Command("ok", failed == 0);
   result.OpenArray("shapes");
   for (const client::Shape& shape : shapes) {
     shape.AddTo(result.PushOpen());
@@ -135,8 +163,8 @@ bool Advise::Run() const {
                                   fmt::join(silent, ", "))) +
             "\n";
   }
-  Print(result.Finish(), text);
-  return true;
+  options.Print(result.Finish(), text);
+  return failed == 0;
 }
 
 }  // namespace underway::cli

@@ -24,6 +24,7 @@ void AddMirror(CLI::App& app);
 void AddMember(CLI::App& app);
 void AddUser(CLI::App& app);
 void AddFleet(CLI::App& app);
+void AddRollouts(CLI::App& fleet, CLI::App& index);  // Of `fleet`, and of `fleet index`.
 void AddFirm(CLI::App& app);
 void AddDashboard(CLI::App& app);
 void AddBackup(CLI::App& app);

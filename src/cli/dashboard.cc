@@ -6,10 +6,11 @@
 
 #include "bson/json.h"
 #include "cli/commands.h"
-#include "cli/fleet_file.h"
 #include "cli/options.h"
 #include "cli/set_watcher.h"
 #include "cli/stop_signals.h"
+#include "fleet/fleet_file.h"
+#include "fleet/schema_file.h"
 #include "tls/address.h"
 
 namespace underway::cli {
@@ -19,6 +20,10 @@ struct Dashboard : SetOptions {
   void AddTo(CLI::App& command) {
     command.add_option("--listen", listen, "HOST:PORT of the page");
     command.add_option("--sets", sets_file, "A file with one set's URI on each line, for --uri")
+        ->check(CLI::ExistingFile);
+    command
+        .add_option("--schema", schema_file,
+                    "The file to show drift from; by default the first set's schema")
         ->check(CLI::ExistingFile);
     command.add_option("--page-password-file", page_password_file, "Holds the page's password")
         ->check(CLI::ExistingPath);
@@ -40,13 +45,22 @@ struct Dashboard : SetOptions {
            listen);
     }
     std::list<SetWatcher> watchers;
-    for (client::Uri& set : sets_file.empty() ? std::vector{Uri()} : ReadFleet(sets_file)) {
+    for (client::Uri& set : sets_file.empty() ? std::vector{Uri()} : fleet::ReadFleet(sets_file)) {
       watchers.emplace_back(WithPassword(std::move(set)));
     }
-    const auto sets_json = [&watchers] {
+    if (!schema_file.empty()) fleet::ReadSchema(schema_file);  // A wrong file fails at the start.
+    const auto sets_json = [&] {
       bson::Builder out;
+      std::shared_ptr<const fleet::Schema> wanted;
+      try {  // The file changes with each roll-out.
+        wanted = schema_file.empty()
+                     ? watchers.front().schema()
+                     : std::make_shared<fleet::Schema>(fleet::ReadSchema(schema_file));
+      } catch (const Error& error) {
+        out.Add("schemaError", error.what());
+      }
       out.OpenArray("sets");
-      for (const SetWatcher& watcher : watchers) out.Push(watcher.Describe());
+      for (const SetWatcher& watcher : watchers) out.Push(watcher.Describe(wanted.get()));
       return bson::ToJson(out.Close().Finish());
     };
     const web::Server server({.address = listen,
@@ -60,6 +74,7 @@ struct Dashboard : SetOptions {
 
   std::string listen = "127.0.0.1:8017";
   std::string sets_file;
+  std::string schema_file;
   std::string page_password_file;
   tls::Options tls;
   bool insecure = false;

@@ -1,332 +1,357 @@
-// `underway fleet`: the same work on every set of a file.
+// `underway fleet`: the commands that ask or steer every set of a file at once.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <condition_variable>
+#include <cmath>
 #include <set>
-#include <thread>
 
+#include "bson/fields.h"
+#include "cli/advise.h"
 #include "cli/commands.h"
-#include "cli/fleet_file.h"
-#include "cli/rollout.h"
-#include "cli/statement_task.h"
 #include "cli/status.h"
-#include "cli/tasks.h"
-#include "mirror/state.h"
+#include "cli/verify.h"
+#include "fleet/changes.h"
+#include "fleet/fleet_file.h"
+#include "fleet/marks.h"
+#include "fleet/observe.h"
+#include "fleet/schema_file.h"
+#include "fleet/survey.h"
 
 namespace underway::cli {
 namespace {
 
-using namespace std::chrono_literals;
 using client::Client;
 using client::Command;
-using State = Rollout::State;
+using fleet::SetName;
 
-struct FleetOptions : CommonOptions {
-  void AddTo(CLI::App& command) {
-    command.add_option("--sets", path, "A file with one set's URI on each line")
-        ->required()
-        ->check(CLI::ExistingFile);
-    CommonOptions::AddTo(command);
-  }
-
-  std::vector<client::Uri> Sets() const {
-    std::vector<client::Uri> sets = ReadFleet(path);
-    for (client::Uri& set : sets) set = WithPassword(std::move(set));
-    return sets;
-  }
-
-  std::string path;
+// What one set has to say.
+struct Answer {
+  bool ok = true;
+  bson::Document fields;
+  std::vector<Row> rows;
 };
 
-// The mean over the members that answer: in a migration the slowest is still waiting for its turn.
-double MeanPercent(const client::SetJobs& members, int64_t id) {
-  double sum = 0;
-  int count = 0;
-  for (const client::MemberJobs& member : members) {
-    if (!member.error.empty()) continue;
-    sum += client::NumberIn(member.Find(id), "percent");
-    ++count;
-  }
-  return sum / std::max(count, 1);
-}
-
-Row StatusRow(const SetStatus& status) {
-  std::vector<std::string> jobs;
-  for (const auto& [id, job] : client::JobsById(status.jobs, false)) {
-    jobs.push_back(
-        fmt::format("{} at {:.0f}%", JobTitle(job), std::floor(MeanPercent(status.jobs, id))));
-  }
-  const auto serving = std::ranges::count_if(
-      status.members, [](const auto& member) { return member.server.serves(); });
-  return {std::string(status.Health()), fmt::format("{} of {}", serving, status.members.size()),
-          status.leader, fmt::to_string(fmt::join(jobs, "; "))};
-}
-
-struct FleetStatus : FleetOptions {
-  bool Run() const {
-    const std::vector<client::Uri> sets = Sets();
-    std::vector<bson::Document> documents(sets.size());
-    std::vector<Row> rows(sets.size());
-    std::vector<std::jthread> threads;
-    threads.reserve(sets.size());
-    for (size_t i = 0; i < sets.size(); ++i) {
-      threads.emplace_back([&, i] {
-        try {
-          Client client(sets[i]);
-          const SetStatus status = SetStatus::Of(client);
-          documents[i] = status.ToDocument();
-          rows[i] = StatusRow(status);
-        } catch (const Error& error) {
-          documents[i] = Command("ok", false).Add("error", error.what()).Finish();
-          rows[i] = {"UNKNOWN", error.what()};
-        }
-        rows[i].insert(rows[i].begin(), SetName(sets[i]));
-      });
-    }
-    threads.clear();
-
-    const bool ok =
-        std::ranges::all_of(documents, [](const auto& set) { return set["ok"].AsBool(); });
-    bson::Builder result = Command("ok", ok);
-    result.OpenArray("sets");
-    for (size_t i = 0; i < sets.size(); ++i) {
-      result.PushOpen().Add("name", SetName(sets[i])).AddAll(documents[i]).Close();
-    }
-    rows.insert(rows.begin(), {"SET", "STATE", "SERVING", "LEADER", "JOBS"});
-    Print(result.Close().Finish(), Table(rows));
-    return ok;
-  }
-};
-
-// Runs a task on every set, each on a thread of its own, as a Rollout allows.
-class RolloutRunner {
+class Answers {
  public:
-  using Work = std::function<bson::Document(Client&, const TaskObserver&)>;
+  explicit Answers(const FleetOptions& options)
+      : options_(options), sets_(options.Sets()), answers_(sets_.size()) {}
 
-  // With `skipped`, a second run would repeat the work, so it must leave out those sets too.
-  RolloutRunner(const std::vector<client::Uri>& uris, size_t width,
-                std::optional<std::vector<std::string>> skipped)
-      : rollout_(uris.size(), width), skipped_(std::move(skipped)) {
-    for (const client::Uri& uri : uris) sets_.push_back({uri});
+  size_t size() const { return sets_.size(); }
+  std::string name(size_t i) const { return SetName(sets_[i]); }
+  Answer& operator[](size_t i) { return answers_[i]; }
+
+  void Ask(const std::function<Answer(size_t, Client&)>& ask, size_t width = SIZE_MAX) {
+    const auto failures = fleet::ForEachSet(
+        sets_, [&](size_t i, Client& client) { answers_[i] = ask(i, client); }, width);
+    for (size_t i = 0; i < size(); ++i) {
+      if (const std::optional<Error>& failure = failures[i]) {
+        answers_[i] = {
+            false, Command("error", failure->what()).Finish(), {{"UNKNOWN", failure->what()}}};
+      }
+    }
   }
 
-  // With `follows_moves`, the work is done again wherever data has arrived since it began.
-  bool Run(const Work& work, bool follows_moves, const CommonOptions& options) {
-    follows_moves_ = follows_moves;
-    std::vector<std::jthread> threads;
-    threads.reserve(sets_.size());
-    for (size_t i = 0; i < sets_.size(); ++i) threads.emplace_back([&, i] { RunOne(i, work); });
-    ProgressDisplay display;
-    std::unique_lock lock(mutex_);
-    while (!changed_.wait_for(lock, 200ms, [&] { return rollout_.Finished(); })) {
-      display.Show(Progress());
+  bool ok() const { return std::ranges::all_of(answers_, &Answer::ok); }
+
+  // {ok, sets: [{name, ok, ...}], ...more}
+  bool Print(Row heading, const std::string& last_line = "", bson::View more = {}) const {
+    bson::Builder result = Command("ok", ok());
+    result.OpenArray("sets");
+    std::vector<Row> rows;
+    if (!heading.empty()) rows.push_back(std::move(heading));
+    for (size_t i = 0; i < size(); ++i) {
+      result.PushOpen().Add("name", name(i));
+      if (answers_[i].fields["ok"].missing()) result.Add("ok", answers_[i].ok);
+      result.AddAll(answers_[i].fields).Close();
+      for (Row row : answers_[i].rows) {
+        row.insert(row.begin(), name(i));
+        rows.push_back(std::move(row));
+      }
     }
-    lock.unlock();
-    display.Show({});
-    while (follows_moves && rollout_.Count(State::kDone) == sets_.size() && Repeat(work, display)) {
-    }
-    return Conclude(options);
+    options_.Print(result.Close().AddAll(more).Finish(),
+                   Table(rows) + (last_line.empty() ? "" : Printable(last_line) + "\n"));
+    return ok();
   }
 
  private:
-  struct Set {
-    client::Uri uri;
-    double percent = 0;
-    bson::Document result;
-    std::string error;
-    std::optional<bson::Document> arrivals;  // As its work began, if the user may read them.
-  };
-
-  static std::optional<bson::Document> ArrivalsIn(Client& client) try {
-    return mirror::Arrivals(client);
-  } catch (const Error& error) {
-    if (error.code() != Code::kUnauthorized) throw;
-    return std::nullopt;
-  }
-
-  // A firm escapes the work if it moves from a set that has not done it to one that has. None can
-  // have, if after all the work no set shows an arrival since it began. Returns whether one did.
-  bool Repeat(const Work& work, ProgressDisplay& display) {
-    bool repeated = false;
-    for (size_t i = 0; i < sets_.size(); ++i) {
-      Set& set = sets_[i];
-      try {
-        Client client(set.uri);
-        const std::optional<bson::Document> now = ArrivalsIn(client);
-        if (!now) {
-          display.Say(
-              fmt::format("Without the right to read admin, this cannot tell whether a firm has "
-                          "moved to {} meanwhile.",
-                          SetName(set.uri)));
-        }
-        if (std::exchange(set.arrivals, now) == now) continue;
-        display.Say(fmt::format("Data has moved to {} meanwhile, so it runs there again.",
-                                SetName(set.uri)));
-        set.result =
-            work(client, {[](const std::string&) {}, [](int64_t, const client::SetJobs&) {}});
-        repeated = true;
-      } catch (const Error& error) {
-        set.error = error.what();
-        rollout_.Report(i, State::kFailed);
-        return false;
-      }
-    }
-    return repeated;
-  }
-
-  void RunOne(size_t index, const Work& work) {
-    Set& set = sets_[index];
-    const auto show = [&](int64_t id, const client::SetJobs& members) {
-      const std::lock_guard lock(mutex_);
-      set.percent = MeanPercent(members, id);
-    };
-    State outcome = State::kDone;
-    bool began = false;  // From then on, the work itself may be what took the set away.
-    try {
-      Queue(index);
-      if (!AwaitTurn(index)) return;
-      Client client(set.uri);
-      client.Leader();
-      if (follows_moves_) set.arrivals = ArrivalsIn(client);
-      began = true;
-      set.result = work(client, {[](const std::string&) {}, show});
-    } catch (const Error& error) {
-      set.error = error.what();
-      outcome = !began && client::MayRetry(error) ? State::kUnreachable : State::kFailed;
-    }
-    const std::lock_guard lock(mutex_);
-    rollout_.Report(index, outcome);
-    changed_.notify_all();
-  }
-
-  // It hangs up, since the turn may be hours away. That comes last: it can wait for a frozen
-  // member.
-  void Queue(size_t index) {
-    Client client(sets_[index].uri);
-    client.Leader();
-    const std::lock_guard lock(mutex_);
-    rollout_.Report(index, State::kWaiting);
-    changed_.notify_all();
-  }
-
-  bool AwaitTurn(size_t index) {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return rollout_.state(index) != State::kWaiting; });
-    return rollout_.state(index) == State::kWorking;
-  }
-
-  std::string Summary() const {
-    std::vector<std::string> counts;
-    for (const State state : {State::kFailed, State::kUnreachable, State::kSkipped}) {
-      if (const size_t count = rollout_.Count(state)) {
-        counts.push_back(fmt::format(", {} {}", count, Rollout::Name(state)));
-      }
-    }
-    return fmt::format("{} of {} sets done{}", rollout_.Count(State::kDone), sets_.size(),
-                       fmt::join(counts, ""));
-  }
-
-  std::vector<ProgressDisplay::Line> Progress() const {
-    std::vector<ProgressDisplay::Line> lines = {{{Summary()}, "summary"}};
-    for (size_t i = 0; i < sets_.size(); ++i) {
-      if (rollout_.state(i) != State::kWorking) continue;
-      const double percent = sets_[i].percent;
-      lines.push_back({{SetName(sets_[i].uri), Bar(percent)}, "working"});
-    }
-    return lines;
-  }
-
-  std::string Advice() const {
-    std::vector<std::string> done = skipped_.value_or(std::vector<std::string>());
-    for (size_t i = 0; skipped_ && i < sets_.size(); ++i) {
-      if (rollout_.state(i) == State::kDone) done.push_back(SetName(sets_[i].uri));
-    }
-    if (done.empty()) return ". Run this again to continue.\n";
-    return Printable(
-               fmt::format(". To continue, run this again with --skip {}", fmt::join(done, ","))) +
-           "\n";
-  }
-
-  bool Conclude(const CommonOptions& options) const {
-    const bool ok = rollout_.Count(State::kDone) == sets_.size();
-    bson::Builder result = Command("ok", ok);
-    result.OpenArray("sets");
-    std::vector<Row> rows;
-    for (size_t i = 0; i < sets_.size(); ++i) {
-      const Set& set = sets_[i];
-      const std::string state(Rollout::Name(rollout_.state(i)));
-      result.PushOpen().Add("name", SetName(set.uri)).Add("state", state).AddAll(set.result);
-      if (!set.error.empty()) result.Add("error", set.error);
-      result.Close();
-      rows.push_back({SetName(set.uri), state, set.error});
-    }
-    options.Print(result.Close().Finish(), Table(rows) + Summary() + (ok ? ".\n" : Advice()));
-    return ok;
-  }
-
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  Rollout rollout_;
-  std::optional<std::vector<std::string>> skipped_;
-  std::vector<Set> sets_;
-  bool follows_moves_ = false;
+  const FleetOptions& options_;
+  const std::vector<client::Uri> sets_;
+  std::vector<Answer> answers_;
 };
 
-template <class Task>
-struct FleetTask : FleetOptions {
+// Nothing if the user lacks the right, or the leader has gone.
+template <class Ask>
+auto IfPossible(const Ask& ask) -> std::optional<decltype(ask())> try {
+  return ask();
+} catch (const Error& error) {
+  if (error.code() != Code::kUnauthorized && !client::MayRetry(error)) throw;
+  return std::nullopt;
+}
+
+std::string RolloutOf(Client& client) {
+  if (!client.topology()->Settled().leader) return "";
+  return IfPossible([&] { return fleet::ReadMarks(client).Describe(); }).value_or("");
+}
+
+struct Status : FleetOptions {
   void AddTo(CLI::App& command) {
-    task.AddTo(command);
     FleetOptions::AddTo(command);
-    command.add_option("--parallel", width, "How many sets work at once, after the canary")
-        ->check(CLI::PositiveNumber);
-    if constexpr (kMayRepeat) {
-      command.add_option("--skip", skipped, "The sets that an earlier run has finished")
-          ->delimiter(',')
-          ->allow_extra_args(false);
-    }
+    command
+        .add_option(
+            "--schema", schema_file,
+            "Also fail at drift from this file; by default it shows drift from the first set")
+        ->check(CLI::ExistingPath);
   }
 
   bool Run() const {
-    task.Check();
-    const auto work = [this](Client& client, const TaskObserver& observer) {
-      return task.Run(client, observer, true);
-    };
-    std::vector<client::Uri> sets = Sets();
-    for (const std::string& name : std::set(skipped.begin(), skipped.end())) {
-      if (std::erase_if(sets, [&](const client::Uri& set) { return SetName(set) == name; }) == 0) {
-        throw CLI::ValidationError("--skip", "the file has no set " + Printable(name));
-      }
+    std::optional<fleet::Schema> wanted;
+    if (!schema_file.empty()) wanted = fleet::ReadSchema(schema_file);
+    Answers answers(*this);
+    std::vector<std::optional<fleet::Schema>> schemas(answers.size());
+    answers.Ask([&](size_t i, Client& client) {
+      const SetStatus status = SetStatus::Of(client);
+      if (!status.leader.empty())
+        schemas[i] = IfPossible([&] { return WithoutJobs(fleet::ObserveSchema(client)); });
+      return Describe(status, RolloutOf(client));
+    });
+    if (!wanted) wanted = schemas.front();
+    for (size_t i = 0; i < answers.size(); ++i) {
+      const std::optional<fleet::Schema>& schema = schemas[i];
+      const bool known = wanted && schema;
+      const auto drift =
+          known ? fleet::Texts(fleet::Diff(*wanted, *schema)) : std::vector<std::string>();
+      Answer& answer = answers[i];
+      if (!schema_file.empty() && (!known || !drift.empty())) answer.ok = false;
+      if (!known) continue;
+      bson::Builder fields;
+      AddStrings(fields.AddAll(answer.fields), "drift", drift);
+      answer.fields = fields.Finish();
+      answer.rows[0].at(kDriftColumn) =
+          drift.empty() ? "none" : fmt::format("{} to change", drift.size());
     }
-    bool repeats = false;
-    if constexpr (kMayRepeat) repeats = task.Repeats();
-    return RolloutRunner(sets, width, repeats ? std::optional(skipped) : std::nullopt)
-        .Run(work, /*follows_moves=*/std::is_base_of_v<DeleteTask, Task>, *this);
+    return answers.Print(
+        {"SET", "STATE", "SERVING", "LEADER", "RELEASE", "FREE DISK", "ARCHIVE", "DRIFT", "JOBS"});
   }
 
-  static constexpr bool kMayRepeat = std::is_same_v<Task, ReplaceTask>;
+  static Answer Describe(const SetStatus& status, const std::string& rollout) {
+    std::vector<std::string> jobs;
+    for (const auto& [id, job] : client::JobsById(status.jobs, false)) {
+      jobs.push_back(
+          fmt::format("{} at {:.0f}%", JobTitle(job), std::floor(MeanPercent(status.jobs, id))));
+    }
+    if (!rollout.empty()) jobs.push_back("roll-out " + rollout);
+    size_t serving = 0;
+    std::set<std::string> releases;
+    std::set<int64_t> free;
+    for (const SetStatus::Member& member : status.members) {
+      if (member.server.serves()) ++serving;
+      if (!member.release.empty()) releases.insert(member.release);
+      if (member.free_bytes) free.insert(*member.free_bytes);
+    }
+    bson::Builder fields;
+    fields.AddAll(status.ToDocument());
+    if (!rollout.empty()) fields.Add("rollout", rollout);
+    const std::optional<int64_t> age = status.archive_age_seconds;
+    return {status.Healthy(),
+            fields.Finish(),
+            {{std::string(status.Health()), fmt::format("{} of {}", serving, status.members.size()),
+              status.leader, fmt::to_string(fmt::join(releases, ", ")),
+              free.empty() ? "?" : fleet::ByteSize(*free.begin()),
+              age                     ? Duration(static_cast<double>(*age)) + " behind"
+              : status.leader.empty() ? "?"
+                                      : "none",
+              "?", fmt::to_string(fmt::join(jobs, "; "))}}};
+  }
 
-  Task task;
+  static constexpr size_t kDriftColumn = 6;
+
+  std::string schema_file;
+};
+
+struct PrintSchema : FleetOptions {
+  bool Run() const {
+    Client client(Sets().front());
+    PrintText(fleet::PrintSchema(fleet::ObserveSchema(client)));
+    return true;
+  }
+};
+
+struct Diff : FleetOptions {
+  void AddTo(CLI::App& command) {
+    command.add_option("schema", schema_file, "A file as `fleet schema` prints it")
+        ->required()
+        ->check(CLI::ExistingPath);
+    FleetOptions::AddTo(command);
+  }
+
+  bool Run() const {
+    const fleet::Schema wanted = fleet::ReadSchema(schema_file);
+    Answers answers(*this);
+    answers.Ask([&](size_t /*i*/, Client& client) {
+      const fleet::Schema present = fleet::ObserveSchema(client);
+      const std::vector<std::string> changes = fleet::Texts(fleet::Diff(wanted, present));
+      Answer answer{changes.empty()};
+      for (const std::string& change : changes) answer.rows.push_back({"differs", change});
+      if (changes.empty()) answer.rows.push_back({"same"});
+      std::vector<std::string> others;
+      for (const auto& [ns, collection] : present.collections) {
+        if (wanted.collections.contains(ns) || wanted.views.contains(ns)) continue;
+        others.push_back(ns);
+        answer.rows.push_back({"note", ns + " is not in the file, and is left alone"});
+      }
+      bson::Builder fields;
+      AddStrings(fields, "changes", changes);
+      AddStrings(fields, "otherCollections", others);
+      answer.fields = fields.Finish();
+      return answer;
+    });
+    return answers.Print(
+        {}, answers.ok() ? "Every set has the schema." : "Not every set has the schema.");
+  }
+
+  std::string schema_file;
+};
+
+struct ListJobs : FleetOptions {
+  bool Run() const {
+    Answers answers(*this);
+    std::vector<client::SetJobs> jobs(answers.size());
+    answers.Ask([&](size_t i, Client& client) {
+      jobs[i] = client::ListJobs(client, true);
+      Answer answer{client.topology()->Current().leader.has_value()};
+      bson::Builder fields;
+      DescribeJobs(fields, jobs[i], false);
+      if (const std::string rollout = RolloutOf(client); !rollout.empty()) {
+        fields.Add("rollout", rollout);
+        answer.rows.push_back({"Roll-out " + rollout});
+      }
+      for (const auto& [id, job] : client::JobsById(jobs[i], false)) {
+        Straggler last;
+        last.Consider("", jobs[i], id);
+        answer.rows.push_back({Bar(MeanPercent(jobs[i], id)), JobTitle(job),
+                               fmt::format("last: {}, {}", last.found()["member"].AsString(),
+                                           last.found()["reason"].AsString())});
+      }
+      if (!answer.ok) answer.rows.push_back({"No leader is in reach, so there may be other jobs."});
+      if (answer.rows.empty()) answer.rows.push_back({"no jobs"});
+      answer.fields = fields.Finish();
+      return answer;
+    });
+    Straggler straggler;
+    for (size_t i = 0; i < answers.size(); ++i) {
+      for (const auto& [id, job] : client::JobsById(jobs[i], false))
+        straggler.Consider(answers.name(i), jobs[i], id);
+    }
+    return answers.Print({}, straggler.Text(),
+                         straggler.found().empty()
+                             ? bson::Document()
+                             : Command("straggler", straggler.found()).Finish());
+  }
+};
+
+struct ControlJobs : FleetOptions {
+  void AddTo(CLI::App& command) {
+    command.add_option("scope", scope,
+                       "Only the jobs of this DATABASE.COLLECTION or DATABASE, and no roll-out");
+    FleetOptions::AddTo(command);
+  }
+
+  bool Run() const {
+    CheckScope(scope);
+    Answers answers(*this);
+    answers.Ask([&](size_t /*i*/, Client& client) {
+      Answer answer;
+      if (scope.empty() && !SteerRollout(client)) {
+        answer.rows.push_back(
+            {"Without the right to write to admin, this steers only the jobs that have begun."});
+      }
+      bson::Builder fields;
+      fields.OpenArray("jobs");
+      const client::SetJobs members = client::ListJobs(client, true);
+      for (const auto& [id, job] : client::JobsById(members, false)) {
+        const std::string_view ns = ToString(Field(job, "ns"));
+        if (!scope.empty() && ns != scope && ns.substr(0, ns.find('.')) != scope) continue;
+        try {
+          client::ControlJob(client, id, action);
+          fields.Push(id);
+          answer.rows.push_back({fmt::format("{} is {}", JobTitle(job), outcome)});
+        } catch (const Error& error) {
+          if (error.code() != Code::kIllegalOperation) throw;  // It has just committed.
+          answer.rows.push_back({fmt::format("{}: {}", JobTitle(job), error.what())});
+        }
+      }
+      if (answer.rows.empty()) answer.rows.push_back({"no jobs"});
+      answer.fields = fields.Close().Finish();
+      return answer;
+    });
+    return answers.Print({});
+  }
+
+  // So that it neither begins another set after a pause, nor goes on after an abort.
+  bool SteerRollout(Client& client) const try {
+    for (fleet::Trial& trial :
+         action == "abort" ? fleet::ReadMarks(client).trials : std::vector<fleet::Trial>()) {
+      trial.run.clear();
+      Save(client, trial);
+    }
+    fleet::SetPaused(client, action == "pause");
+    return true;
+  } catch (const Error& error) {
+    if (error.code() != Code::kUnauthorized) throw;
+    return false;
+  }
+
+  std::string action;
+  std::string outcome;
+  std::string scope;
+};
+
+struct VerifyFleet : FleetOptions {
+  void AddTo(CLI::App& command) {
+    options.AddTo(command);
+    FleetOptions::AddTo(command);
+    command.add_option("--parallel", width, "How many sets are checked at once")
+        ->check(CLI::PositiveNumber);
+  }
+
+  bool Run() const {
+    CheckScope(options.scope);
+    Answers answers(*this);
+    ProgressDisplay display;
+    answers.Ask(
+        [&](size_t /*i*/, Client& client) {
+          const Verification result = options.Check(client, display);
+          return Answer{
+              result.passed, result.ToDocument(), {result.rows.begin() + 1, result.rows.end()}};
+        },
+        width);
+    return answers.Print({"SET", "COLLECTION", "MEMBER", "POSITION", "RESULT"},
+                         answers.ok() ? "Passed." : "FAILED.");
+  }
+
+  VerifyOptions options;
   size_t width = 4;
-  std::vector<std::string> skipped;
 };
 
 }  // namespace
 
 void AddFleet(CLI::App& app) {
   CLI::App& fleet = AddSubcommand(app, "fleet", "Work on many sets: a canary first, then the rest");
-  Add<FleetStatus>(fleet, "status", "Show every set; fails unless all are healthy");
+  Add<Status>(fleet, "status", "Show every set; fails unless all are healthy");
+  Add<PrintSchema>(fleet, "schema", "Print the first set's collections, indexes and views");
+  Add<Diff>(fleet, "diff", "Show how each set differs from a schema; fails if any does");
   CLI::App& index = AddSubcommand(fleet, "index", "Indexes on every set");
-  Add<FleetTask<IndexTask>>(index, "create",
-                            "Build an index on every set, stopping at the first failure");
-  Add<FleetTask<ReplaceTask>>(index, "replace",
-                              "Replace an index on every set, stopping at the first failure");
-  Add<FleetTask<MigrationTask>>(fleet, "migrate",
-                                "Migrate every set, stopping at the first failure");
-  Add<FleetTask<UpdateTask>>(fleet, "update",
-                             "Update documents on every set, stopping at the first failure");
-  Add<FleetTask<DeleteTask>>(fleet, "delete",
-                             "Delete documents on every set, stopping at the first failure");
+  AddRollouts(fleet, index);
+  Add<VerifyFleet>(index, "verify", "Check every set's indexes against its documents");
+  Add<Advise<FleetOptions>>(index, "advise",
+                            "List the fleet's costliest queries, and the indexes that no set uses");
+  CLI::App& jobs = AddSubcommand(fleet, "jobs", "See and steer a roll-out, and every set's jobs");
+  Add<ListJobs>(jobs, "list", "Show each set's jobs, and the straggler with its reason");
+  Add(jobs, "pause", "Pause every job, and let no further set begin",
+      ControlJobs{{}, "pause", "paused"});
+  Add(jobs, "resume", "Resume after a pause", ControlJobs{{}, "resume", "resumed"});
+  Add(jobs, "abort", "Abort every job, and end the running roll-out",
+      ControlJobs{{}, "abort", "aborted"});
 }
 
 }  // namespace underway::cli

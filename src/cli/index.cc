@@ -19,45 +19,6 @@ using client::Client;
 using client::Command;
 using client::Namespace;
 
-template <class Task>
-class Build : public TaskCommand<Task> {
- public:
-  void AddTo(CLI::App& command) {
-    TaskCommand<Task>::AddTo(command);
-    command
-        .add_flag("--dry-run", dry_run_, "Build nothing; list the duplicates that would abort it")
-        ->needs("--unique");
-  }
-
-  bool Run() const { return dry_run_ ? DryRun() : TaskCommand<Task>::Run(); }
-
- private:
-  bool DryRun() const {
-    const Namespace ns = this->task.ns();
-    const auto command = Command("findDuplicates", ns.collection)
-                             .Add("index", this->task.Definition().view())
-                             .Finish();
-    const bson::Document reply = Client(this->Uri()).Run(ns.database, command);
-    const int64_t count = bson::ToInteger(bson::Field(reply, "duplicateKeys"));
-    const bson::View duplicates = bson::ToArray(bson::Field(reply, "duplicates"));
-    std::vector<Row> rows = {{"KEY", "DOCUMENTS"}};
-    for (const bson::Element& element : duplicates) {
-      const bson::View duplicate = bson::ToDocument(element);
-      rows.push_back({bson::ToJson(duplicate["key"]), bson::ToJson(duplicate["ids"])});
-    }
-    this->Print(Command("ok", count == 0)
-                    .Add("duplicateKeys", count)
-                    .Add("duplicates", duplicates.AsArray())
-                    .Finish(),
-                count == 0 ? "No duplicates.\n"
-                           : fmt::format("{}Duplicated keys: {}, with {} listed.\n", Table(rows),
-                                         count, rows.size() - 1));
-    return count == 0;
-  }
-
-  bool dry_run_ = false;
-};
-
 class List : public SetOptions {
  public:
   void AddTo(CLI::App& command) {
@@ -120,40 +81,40 @@ class List : public SetOptions {
   std::map<std::string, Index> indexes_;
 };
 
-class Drop : public SetOptions {
- public:
+struct Drop : SetOptions {
   void AddTo(CLI::App& command) {
-    command.add_option("collection", ns_, "DATABASE.COLLECTION")->required();
-    command.add_option("name", name_, "The index's name")->required();
+    task.AddTo(command);
+    AddConsents(command, DropTask::kRisks, consents);
     SetOptions::AddTo(command);
   }
 
   bool Run() const {
-    if (name_ == "*") throw CLI::ValidationError("name one index: * would drop them all");
-    const Namespace ns = ParseNamespace(ns_);
+    task.Check();
+    const Namespace ns = task.ns();
     Client client(Uri());
+    RequireConsents(client, task.Intent(), consents);
     // Otherwise a misspelt name would pass for a drop whose reply was lost.
-    const bool existed = !client::IndexesNamed(client, ns, name_).empty();
+    const bool existed = !client::IndexesNamed(client, ns, task.name()).empty();
     client.Change(
-        ns.database, Command("dropIndexes", ns.collection).Add("index", name_).Finish(),
+        ns.database, Command("dropIndexes", ns.collection).Add("index", task.name()).Finish(),
         [&](const Error& error) { return existed && error.code() == Code::kIndexNotFound; });
-    return PrintDone(fmt::format("Dropped {} of {}.", name_, ns_));
+    return PrintDone(fmt::format("Dropped {} of {}.", task.name(), ns.Full()));
   }
 
- private:
-  std::string ns_;
-  std::string name_;
+  DropTask task;
+  fleet::Consents consents;
 };
 
 }  // namespace
 
 void AddIndex(CLI::App& app) {
   CLI::App& index = AddSubcommand(app, "index", "Create, replace, list, drop and verify indexes");
-  Add<Advise>(index, "advise", "List the costliest queries with their indexes, and unused indexes");
-  Add<Build<IndexTask>>(index, "create",
-                        "Build an index, online, and wait for every reachable member");
-  Add<Build<ReplaceTask>>(index, "replace",
-                          "Build an index anew, and use the old one until it is ready");
+  Add<Advise<SetOptions>>(index, "advise",
+                          "List the costliest queries with their indexes, and unused indexes");
+  Add<TaskCommand<IndexTask>>(index, "create",
+                              "Build an index, online, and wait for every reachable member");
+  Add<TaskCommand<ReplaceTask>>(index, "replace",
+                                "Build an index anew, and use the old one until it is ready");
   Add<List>(index, "list", "List a collection's indexes, and where each is ready");
   Add<Drop>(index, "drop", "Drop an index, or stop its build");
   Add<Verify>(index, "verify", "Check indexes against documents, and members against each other");

@@ -1,4 +1,6 @@
 // `underway mirror`.
+#include "cli/mirror.h"
+
 #include <CLI/CLI.hpp>
 #include <iostream>
 #include <thread>
@@ -39,10 +41,7 @@ auto ShowOn(ProgressDisplay& display) {
 }
 
 std::string Describe(const Plan& plan) {
-  std::string text;
-  for (const mirror::Obstacle& obstacle : plan.obstacles) {
-    text += fmt::format("- {}\n  {}\n", Printable(obstacle.problem), Printable(obstacle.remedy));
-  }
+  std::string text = ObstaclesText(plan.obstacles);
   for (const std::string& note : plan.notes) text += Printable(note) + "\n";
   if (!plan.obstacles.empty()) return text + fmt::format("Obstacles: {}.", plan.obstacles.size());
   constexpr std::string_view kStarts[] = {
@@ -83,45 +82,20 @@ struct EndsOptions : TargetOptions {
 struct ScopeOptions : EndsOptions {
   void AddTo(CLI::App& command) {
     EndsOptions::AddTo(command);
-    command.add_option("--db", database, "Only this database");
     command.add_option("--where", where, R"(Only the documents of one firm, such as {"firm": 42})");
-    command
-        .add_option("--key", keys, "DATABASE.COLLECTION=FIELD, if that field names the firm there")
-        ->delimiter(',')
-        ->needs("--where");
-    command.add_option("--leave", leaves, "A DATABASE.COLLECTION or a DATABASE that no firm owns")
-        ->delimiter(',');
+    flags.AddTo(command);
+    command.get_option("--key")->needs("--where");
   }
-  mirror::Scope Scope() const try {
-    mirror::Scope scope{.database = database};
-    if (database.find('.') != std::string::npos)
-      Fail(Code::kInvalidNamespace, "--db takes a database, not a collection");
-    CheckScope(database);
-    if (!scope.Covers(database))
-      Fail(Code::kInvalidNamespace, "the database {} cannot be mirrored", database);
-    if (where.empty()) return scope;
-    scope.where = ParseObject("--where", where);
-    if (scope.where.empty()) {
-      Fail(Code::kBadValue, R"(--where needs one equality, such as {{"firm": 42}})");
+  mirror::Scope Scope() const {
+    bson::Document firm = where.empty() ? bson::Document() : ParseObject("--where", where);
+    if (!where.empty() && firm.empty()) {
+      throw CLI::ValidationError(R"(--where needs one equality, such as {"firm": 42})");
     }
-    for (const std::string& key : keys) {
-      const size_t sign = key.rfind('=');
-      if (sign == std::string::npos) Fail(Code::kBadValue, "--key takes DATABASE.COLLECTION=FIELD");
-      const std::string ns = ParseNamespace(key.substr(0, sign)).Full();
-      if (!scope.keys.emplace(ns, key.substr(sign + 1)).second || leaves.contains(ns))
-        Fail(Code::kBadValue, "{} is named twice", ns);
-    }
-    std::ranges::for_each(leaves, CheckScope);
-    catalog::CheckFirm(scope);
-    return scope;
-  } catch (const Error& error) {
-    throw CLI::ValidationError(Printable(error.what()));
+    return flags.Scope(std::move(firm));
   }
 
-  std::string database;
   std::string where;
-  std::vector<std::string> keys;
-  mirror::Leaves leaves;
+  ScopeFlags flags;
 };
 
 struct ConsentOptions : ScopeOptions {
@@ -144,7 +118,7 @@ struct Check : ConsentOptions {
     command.add_flag("--no-users", no_users, "Copy no users");
   }
   bool Run() const {
-    const mirror::Options options{Scope(), !no_users, 0, consents, leaves};
+    const mirror::Options options{Scope(), !no_users, 0, consents, flags.leaves};
     Link source(Source()), target(Target());
     for (Link* link : {&source, &target}) link->supposed_holds().emplace();
     const Plan plan = MakePlan(source, target, options, /*thorough=*/true);
@@ -171,7 +145,7 @@ struct RunMirror : Check {
         ->check(CLI::NonNegativeNumber);
   }
   bool Run() const {
-    const mirror::Options options{Scope(), !no_users, docs_per_second, consents, leaves};
+    const mirror::Options options{Scope(), !no_users, docs_per_second, consents, flags.leaves};
     const StopSignals signals(OnHangUp::kReloadCertificates);
     std::stop_source stop;
     const std::jthread watcher([&](const std::stop_token& ended) {
@@ -185,9 +159,8 @@ struct RunMirror : Check {
     if (plan.kind != Plan::Kind::kFinished) std::cerr << Describe(plan) + '\n';
     if (!plan.obstacles.empty())
       Fail(Code::kOperationFailed, "nothing was copied, because of these obstacles");
-    const auto say = [&](std::string_view text) { display.Say(text); };
     const bool finished = mirror::Run(source.set(), target.set(), plan, options,
-                                      {ShowOn(display), say}, stop.get_token());
+                                      ShowMirrorOn(display), stop.get_token());
     return PrintDone(finished ? "The mirror has finished."
                               : "Stopped. The same command goes on from here.");
   }
@@ -198,10 +171,22 @@ struct RunMirror : Check {
 struct ShowStatus : TargetOptions {
   bool Run() const {
     constexpr int64_t kLongestSilenceMs = 1500;
+    constexpr int64_t kDeadAfterMs = 10'000;
     Link target(Target());
-    const mirror::Control control = RequireControl(target);
-    auto status = mirror::LoadRecord<mirror::Status>(target, control.id);
-    const int64_t silence_ms = WallMillis() + target.set().clock_ahead_ms - status.saved_ms;
+    mirror::Control control;
+    mirror::Status status;
+    int64_t silence_ms = 0;
+    const auto seems_dead = [&] {
+      control = RequireControl(target);
+      status = mirror::LoadRecord<mirror::Status>(target, control.id);
+      silence_ms = WallMillis() + target.set().clock_ahead_ms - status.saved_ms;
+      return silence_ms >= kDeadAfterMs && control.stage < Stage::kFinished;
+    };
+    // A `run` that has just begun, or whose target has just got a leader, speaks up at once.
+    const Deadline patience = Clock::now() + std::chrono::seconds(2);
+    bool dead = seems_dead();
+    for (; dead && Clock::now() < patience; dead = seems_dead())
+      std::this_thread::sleep_for(std::chrono::milliseconds(50));
     const bool running = silence_ms < kLongestSilenceMs && control.stage < Stage::kFinished;
     if (!running && status.saved_ms != 0) status.lag_ms += silence_ms;
     if (!running) status.activity = "`mirror run` is not going";
@@ -218,7 +203,7 @@ struct ShowStatus : TargetOptions {
     std::string text = fmt::format("The mirror of {}: {}\n", Printable(control.Describe()), phase);
     if (control.stage < Stage::kFinished) text += Table({ProgressRow(status)});
     Print(result.Finish(), text);
-    return true;
+    return !dead;
   }
 };
 
@@ -236,7 +221,7 @@ struct Finish : ConsentOptions {
     ProgressDisplay display;
     const auto [pause, note] = mirror::Finish(
         source, target,
-        {scope, consents, leaves, std::chrono::seconds(max_pause_seconds), ShowOn(display)});
+        {scope, consents, flags.leaves, std::chrono::seconds(max_pause_seconds), ShowOn(display)});
     std::string message = "The copies agree. The source refuses writes, and the target takes them.";
     if (pause)
       message +=
@@ -282,6 +267,50 @@ struct Remove : ScopeOptions {
 };
 
 }  // namespace
+
+void ScopeFlags::AddTo(CLI::App& command) {
+  command.add_option("--db", database, "Only this database");
+  command
+      .add_option("--key", keys, "DATABASE.COLLECTION=FIELD, if that field names the firm there")
+      ->delimiter(',');
+  command.add_option("--leave", leaves, "A DATABASE.COLLECTION or a DATABASE that no firm owns")
+      ->delimiter(',');
+}
+
+mirror::Scope ScopeFlags::Scope(bson::Document where) const try {
+  mirror::Scope scope{.database = database};
+  if (database.find('.') != std::string::npos)
+    Fail(Code::kInvalidNamespace, "--db takes a database, not a collection");
+  CheckScope(database);
+  if (!scope.Covers(database))
+    Fail(Code::kInvalidNamespace, "the database {} cannot be mirrored", database);
+  if (where.empty()) return scope;
+  scope.where = std::move(where);
+  for (const std::string& key : keys) {
+    const size_t sign = key.rfind('=');
+    if (sign == std::string::npos) Fail(Code::kBadValue, "--key takes DATABASE.COLLECTION=FIELD");
+    const std::string ns = ParseNamespace(key.substr(0, sign)).Full();
+    if (!scope.keys.emplace(ns, key.substr(sign + 1)).second || leaves.contains(ns))
+      Fail(Code::kBadValue, "{} is named twice", ns);
+  }
+  std::ranges::for_each(leaves, CheckScope);
+  catalog::CheckFirm(scope);
+  return scope;
+} catch (const Error& error) {
+  throw CLI::ValidationError(Printable(error.what()));
+}
+
+mirror::Display ShowMirrorOn(ProgressDisplay& display) {
+  return {ShowOn(display), [&](std::string_view text) { display.Say(text); }};
+}
+
+std::string ObstaclesText(const std::vector<mirror::Obstacle>& obstacles) {
+  std::string text;
+  for (const mirror::Obstacle& obstacle : obstacles) {
+    text += fmt::format("- {}\n  {}\n", Printable(obstacle.problem), Printable(obstacle.remedy));
+  }
+  return text;
+}
 
 void AddMirror(CLI::App& app) {
   CLI::App& command =

@@ -12,6 +12,7 @@
 #include "base/text.h"
 #include "catalog/change.h"
 #include "cli/terminal.h"
+#include "fleet/fleet_file.h"
 
 namespace underway::cli {
 namespace {
@@ -87,6 +88,19 @@ void SetOptions::AddTo(CLI::App& command) {
   command.add_option("--uri", uri, "The set, as mongodb://[USER@]HOST:PORT,...[/?OPTIONS]")
       ->envname("UNDERWAY_URI");
   CommonOptions::AddTo(command);
+}
+
+void FleetOptions::AddTo(CLI::App& command) {
+  command.add_option("--sets", path, "A file with one set's URI on each line")
+      ->required()
+      ->check(CLI::ExistingFile);
+  CommonOptions::AddTo(command);
+}
+
+std::vector<client::Uri> FleetOptions::Sets() const {
+  std::vector<client::Uri> sets = fleet::ReadFleet(path);
+  for (client::Uri& set : sets) set = WithPassword(std::move(set));
+  return sets;
 }
 
 client::Namespace ParseNamespace(std::string_view text) try {

@@ -37,8 +37,17 @@ struct CommonOptions {
 struct SetOptions : CommonOptions {
   void AddTo(CLI::App& command);
   client::Uri Uri() const { return WithPassword(client::Uri::Parse(uri)); }
+  std::vector<client::Uri> Sets() const { return {Uri()}; }
 
   std::string uri = "mongodb://127.0.0.1:27017";
+};
+
+// The same, for a command that talks to every set of a file.
+struct FleetOptions : CommonOptions {
+  void AddTo(CLI::App& command);
+  std::vector<client::Uri> Sets() const;
+
+  std::string path;
 };
 
 // Of "DATABASE.COLLECTION". Throws CLI::ValidationError unless a collection can have that name.

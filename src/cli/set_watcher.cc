@@ -2,33 +2,24 @@
 
 #include "base/pool.h"
 #include "bson/fields.h"
-#include "cli/fleet_file.h"
+#include "fleet/changes.h"
+#include "fleet/fleet_file.h"
+#include "fleet/marks.h"
+#include "fleet/observe.h"
 
 namespace underway::cli {
 namespace {
 
 using namespace std::chrono_literals;
+using fleet::SetName;
 
 constexpr auto kInterval = 1s;
 constexpr auto kHistory = 5min;
 constexpr auto kStale = 15s;
 constexpr auto kSilence = 3s;
 constexpr auto kShapesInterval = 5s;
+constexpr auto kSchemaInterval = 15s;
 constexpr size_t kShapes = 5;
-
-metrics::Distribution DistributionOf(bson::View buckets, std::string_view name) {
-  metrics::Distribution distribution;
-  size_t bucket = 0;
-  for (const bson::Element& count : ToArray(Field(buckets, name))) {
-    if (bucket < distribution.counts.size()) distribution.counts[bucket++] = ToInteger(count);
-  }
-  return distribution;
-}
-
-int64_t P99(const metrics::Distribution& between) {
-  const bool restarted = std::ranges::any_of(between.counts, [](int64_t n) { return n < 0; });
-  return restarted ? 0 : between.QuantileMicros(0.99);
-}
 
 bson::Document Unknown(const client::Uri& uri, std::string_view why) {
   return client::Command("name", SetName(uri)).Add("health", "unknown").Add("error", why).Finish();
@@ -51,7 +42,43 @@ SetStatus WithoutSilentMembers(SetStatus status, const client::TopologyView& vie
 }  // namespace
 
 SetWatcher::SetWatcher(client::Uri uri)
-    : uri_(std::move(uri)), thread_([this](const std::stop_token& stop) { Watch(stop); }) {}
+    : uri_(std::move(uri)),
+      thread_([this](const std::stop_token& stop) { Watch(stop); }),
+      schema_thread_([this](const std::stop_token& stop) { WatchSchema(stop); }) {}
+
+// It needs a leader, and may wait long for one.
+void SetWatcher::WatchSchema(const std::stop_token& stop) {
+  std::optional<client::Client> client;
+  while (!client) {
+    if (!Sleep(stop, 100ms)) return;
+    const std::lock_guard lock(mutex_);
+    if (topology_) client.emplace(topology_, stop);
+  }
+  bool may_read_schema = true, may_read_marks = true;
+  const auto ask = [](bool& may, const auto& question) {
+    try {
+      if (may) question();
+    } catch (const Error& error) {
+      may = error.code() != Code::kUnauthorized;  // Each refusal is a line of the audit log.
+    }
+  };
+  do {
+    std::shared_ptr<const fleet::Schema> schema;
+    std::string rollout;
+    ask(may_read_schema, [&] {
+      schema = std::make_shared<fleet::Schema>(WithoutJobs(fleet::ObserveSchema(*client)));
+    });
+    ask(may_read_marks, [&] { rollout = fleet::ReadMarks(*client).Describe(); });
+    const std::lock_guard lock(mutex_);
+    schema_ = std::move(schema);
+    rollout_ = std::move(rollout);
+  } while (Sleep(stop, kSchemaInterval));
+}
+
+std::shared_ptr<const fleet::Schema> SetWatcher::schema() const {
+  const std::lock_guard lock(mutex_);
+  return schema_;
+}
 
 void SetWatcher::Watch(const std::stop_token& stop) {
   std::optional<client::Client> client;
@@ -88,14 +115,13 @@ SetWatcher::Sample SetWatcher::Measure(client::Client& client, const SetStatus& 
       if (!client::MayRetry(error)) throw;
       continue;
     }
-    const bson::View buckets = ToDocument(Field(reply, "latencyBuckets"));
     const bson::View storage = ToDocument(Field(reply, "storageEngine"));
     const auto count = [&](const char* kind) {
       return ToInteger(Field(ToDocument(Field(reply, "opcounters")), kind));
     };
-    const Reading& now = readings[address] = {
-        Clock::now(), DistributionOf(buckets, "reads"), DistributionOf(buckets, "writes"),
-        count("query") + count("getmore"), count("insert") + count("update") + count("delete")};
+    const Reading& now = readings[address] = {Clock::now(), fleet::Reading::Of(reply),
+                                              count("query") + count("getmore"),
+                                              count("insert") + count("update") + count("delete")};
     out.PushOpen().Add("address", address).Add("storedBytes", storage["tableBytes"]);
     out.Add("freeBytes", storage["freeDiskBytes"]);
     if (const auto found = last_readings_.find(address); found != last_readings_.end()) {
@@ -106,8 +132,10 @@ SetWatcher::Sample SetWatcher::Measure(client::Client& client, const SetStatus& 
       };
       out.Add("readsPerSecond", rate(now.read_count - last.read_count));
       out.Add("writesPerSecond", rate(now.write_count - last.write_count));
-      sample.read_micros = std::max(sample.read_micros, P99(now.reads - last.reads));
-      sample.write_micros = std::max(sample.write_micros, P99(now.writes - last.writes));
+      const auto traffic =
+          fleet::Traffic::Between({{address, last.totals}}, {{address, now.totals}});
+      sample.read_micros = std::max(sample.read_micros, traffic.reads.p99);
+      sample.write_micros = std::max(sample.write_micros, traffic.writes.p99);
     }
     out.Close();
   }
@@ -142,7 +170,7 @@ void SetWatcher::Publish(std::optional<SetStatus> status, bson::Document details
   while (sample.at - samples_.front().at > kHistory) samples_.pop_front();
 }
 
-bson::Document SetWatcher::Describe() const {
+bson::Document SetWatcher::Describe(const fleet::Schema* wanted) const {
   const std::lock_guard lock(mutex_);
   const auto now = Clock::now();
   const bool fresh = !details_.empty() && now - status_at_ < kStale;
@@ -152,6 +180,9 @@ bson::Document SetWatcher::Describe() const {
     out.Add("name", status.name.empty() ? SetName(uri_) : status.name);
     out.Add("health", status.Health()).AddAll(status.ToDocument());
   }
+  if (wanted != nullptr && schema_)
+    AddStrings(out, "drift", fleet::Texts(fleet::Diff(*wanted, *schema_)));
+  if (!rollout_.empty()) out.Add("rollout", rollout_);
   out.AddAll(fresh ? details_ : Unknown(uri_, "no answer yet")).OpenArray("latency");
   for (const Sample& sample : samples_) {
     out.PushOpen().Add("age", int64_t{(now - sample.at) / 1s});

@@ -7,9 +7,10 @@
 #include <string>
 #include <thread>
 
-#include "base/metrics.h"
 #include "cli/status.h"
 #include "client/shapes.h"
+#include "fleet/brake.h"
+#include "fleet/schema.h"
 
 namespace underway::cli {
 
@@ -17,13 +18,16 @@ class SetWatcher {
  public:
   explicit SetWatcher(client::Uri uri);
 
-  // The set's status, with `name`, `health`, `latency`, `load` and `shapes`. Thread-safe.
-  bson::Document Describe() const;
+  // The set's status, with `name`, `health`, `latency`, `load`, `shapes`, `rollout`, and its
+  // `drift` from `wanted`. Thread-safe, like the next.
+  bson::Document Describe(const fleet::Schema* wanted) const;
+  // Null if it is not known.
+  std::shared_ptr<const fleet::Schema> schema() const;
 
  private:
   struct Reading {
     Clock::time_point at;
-    metrics::Distribution reads, writes;
+    fleet::Reading totals;
     int64_t read_count = 0;
     int64_t write_count = 0;
   };
@@ -35,6 +39,7 @@ class SetWatcher {
   };
 
   void Watch(const std::stop_token& stop);
+  void WatchSchema(const std::stop_token& stop);
   // Adds load: [{address, readsPerSecond, writesPerSecond, storedBytes, freeBytes}].
   Sample Measure(client::Client& client, const SetStatus& status, bson::Builder& out);
   void AddShapes(client::Client& client, const SetStatus& status, bson::Builder& out);
@@ -51,8 +56,11 @@ class SetWatcher {
   bson::Document details_;  // All that is known, if there is no status.
   Clock::time_point status_at_;
   std::deque<Sample> samples_;
+  std::shared_ptr<const fleet::Schema> schema_;
+  std::string rollout_;
 
   std::jthread thread_;
+  std::jthread schema_thread_;
 };
 
 }  // namespace underway::cli

@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/json_argument.h"
 #include "cli/statement_runs.h"
+#include "fleet/intents.h"
 #include "write/statements/statement_record.h"
 
 namespace underway::cli {
@@ -126,6 +127,11 @@ void DeleteTask::Check() const {
       R"(a second run could change a document twice: have the update $set a field for which the )"
       R"(filter has {"$exists": false}. A pipeline must be one $set, of such fields alone, )"
       R"(and must not read the parent of a dotted one)");
+}
+
+fleet::Intent DeleteTask::Intent() const {
+  return fleet::ToRun(ns_, ParseFilter("the filter", filter_),
+                      update_ ? UpdateField(*update_) : bson::Document(), docs_per_second_);
 }
 
 bson::Document DeleteTask::Run(Client& client, const TaskObserver& observer, bool wait) const {

@@ -9,8 +9,12 @@ namespace underway::cli {
 
 class DeleteTask {
  public:
+  static constexpr unsigned kRisks = kMissingField;
+
   void AddTo(CLI::App& command);
   bson::Document Run(client::Client& client, const TaskObserver& observer, bool wait) const;
+  fleet::Intent Intent() const;
+  static bool MayNeedConsent() { return false; }
   void Check() const;
 
  protected:

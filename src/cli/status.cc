@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "bson/fields.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "fleet/survey.h"
 
 namespace underway::cli {
 namespace {
@@ -46,16 +48,26 @@ void AddSilentJoiners(SetStatus& status, bson::View leaders_view) {
   }
 }
 
-// None from a release without columns.
-std::optional<int64_t> ColumnsPercent(Client& client, const std::string& address) {
+void NoteStorage(Client& client, SetStatus::Member& member) {
   const bson::Document reply =
-      client.RunOn(address, "admin", client::Command("serverStatus", 1).Finish());
+      client.RunOn(member.server.address, "admin", client::Command("serverStatus", 1).Finish());
   const bson::View storage = bson::ToDocument(bson::Field(reply, "storageEngine"));
+  member.free_bytes = bson::ExactInteger(storage["freeDiskBytes"]);
   const auto columns = bson::Optional(storage, "columns", bson::ToDocument);
-  if (!columns) return std::nullopt;
+  if (!columns) return;  // Its release has none.
   const double covered = NumberIn(*columns, "coveredBytes");
   const double uncovered = NumberIn(*columns, "uncoveredBytes");
-  return uncovered == 0 ? 100 : static_cast<int64_t>(100 * covered / (covered + uncovered));
+  member.columns_percent =
+      uncovered == 0 ? 100 : static_cast<int64_t>(100 * covered / (covered + uncovered));
+}
+
+std::string OwnRelease(bson::View status) {
+  for (const bson::Element& element : bson::ToArray(bson::Field(status, "members"))) {
+    const bson::View member = bson::ToDocument(element);
+    if (!bson::IsTruthy(member["self"])) continue;
+    return std::string(bson::Optional(member, "release", bson::ToString).value_or(""));
+  }
+  return "";
 }
 
 // Returns the member's replSetGetStatus.
@@ -67,7 +79,8 @@ bson::Document Ask(Client& client, SetStatus& status, SetStatus::Member& member)
   member.note = bson::Optional(reply, "note", bson::ToString).value_or("");
   member.progresses = bson::Optional(reply, "healthy", bson::ToBool).value_or(true);
   member.hears_earlier_set = !reply["earlierSetOn"].missing();
-  member.columns_percent = ColumnsPercent(client, member.server.address);
+  member.release = OwnRelease(reply);
+  NoteStorage(client, member);
   const std::vector<std::string> waiting_for = client::StringsIn(reply, "waitingFor");
   if (status.leader.empty()) {
     if (status.waiting_for.empty()) status.waiting_for = waiting_for;
@@ -172,6 +185,8 @@ bson::Document SetStatus::ToDocument() const {
     if (member.entries_behind) out.Add("entriesBehind", *member.entries_behind);
     if (member.seconds_behind) out.Add("secondsBehind", *member.seconds_behind);
     if (member.columns_percent) out.Add("columnsPercent", *member.columns_percent);
+    if (!member.release.empty()) out.Add("release", member.release);
+    if (member.free_bytes) out.Add("freeBytes", *member.free_bytes);
     out.Add("note", member.note).Close();
   }
   DescribeJobs(out.Close(), jobs, false);
@@ -181,12 +196,14 @@ bson::Document SetStatus::ToDocument() const {
 std::string SetStatus::Text() const {
   std::string title = fmt::format("Set {}, term {}: {}", name, term, Health());
   if (!waiting_for.empty()) title += fmt::format(", waiting for {}", fmt::join(waiting_for, ", "));
-  std::vector<Row> rows = {{"MEMBER", "ROLE", "ENTRIES BEHIND", "COLUMNS", ""}};
+  std::vector<Row> rows = {
+      {"MEMBER", "ROLE", "ENTRIES BEHIND", "COLUMNS", "RELEASE", "FREE DISK", ""}};
   for (const Member& member : members) {
     rows.push_back({member.server.address, std::string(RoleName(member.server.role)),
                     member.entries_behind ? fmt::to_string(*member.entries_behind) : "?",
                     member.columns_percent ? fmt::format("{}%", *member.columns_percent) : "?",
-                    member.note});
+                    member.release.empty() ? "?" : member.release,
+                    member.free_bytes ? fleet::ByteSize(*member.free_bytes) : "?", member.note});
   }
   const std::string running = JobsText(jobs, false);
   return Printable(title) + "\n" + Table(rows) + HoldText(expiry_held) +
@@ -200,6 +217,51 @@ std::string JobTitle(bson::View job) {
   return fmt::format("Job {:.0f}: {}{}{} of {}", NumberIn(job, "id"), kind,
                      indexes.empty() ? "" : " ", fmt::join(indexes, ", "),
                      bson::ToString(bson::Field(job, "ns")));
+}
+
+// The mean over the members that answer: in a migration the slowest is still waiting for its turn.
+double MeanPercent(const client::SetJobs& members, int64_t id) {
+  double sum = 0;
+  int count = 0;
+  for (const client::MemberJobs& member : members) {
+    if (!member.error.empty()) continue;
+    sum += NumberIn(member.Find(id), "percent");
+    ++count;
+  }
+  return sum / std::max(count, 1);
+}
+
+void Straggler::Consider(const std::string& set, const client::SetJobs& members, int64_t id) {
+  for (const client::MemberJobs& member : members) {
+    const bson::View job = member.Find(id);
+    if (job.empty() || client::HasEnded(job)) continue;
+    const std::string_view note = bson::Optional(job, "note", bson::ToString).value_or("");
+    // One that is stuck comes first, but not one that only waits for the others.
+    const bool waits =
+        client::PhaseOf(job) == "waiting" || note.find("turn") != std::string_view::npos;
+    const std::tuple lateness(!waits, !note.empty(), NumberIn(job, "secondsLeft"),
+                              -NumberIn(job, "percent"));
+    if (lateness_ && lateness <= *lateness_) continue;
+    lateness_ = lateness;
+    const auto activity = bson::Optional(job, "activity", bson::ToString);
+    const std::string reason = bson::IsTruthy(job["paused"]) ? "paused"
+                               : !note.empty()               ? std::string(note)
+                               : activity ? "mostly " + ActivityText(*activity, job)
+                                          : fmt::format("in the phase {}", client::PhaseOf(job));
+    found_ = client::Command("set", set)
+                 .Add("member", member.server.address)
+                 .Add("job", id)
+                 .Add("percent", NumberIn(job, "percent"))
+                 .Add("reason", reason)
+                 .Finish();
+  }
+}
+
+std::string Straggler::Text() const {
+  if (found_.empty()) return "";
+  return fmt::format("The straggler is {} of {}, at {:.0f}%: {}.", found_["member"].AsString(),
+                     found_["set"].AsString(), std::floor(NumberIn(found_, "percent")),
+                     found_["reason"].AsString());
 }
 
 void DescribeParts(bson::Builder& out, const client::SetJobs& members, int64_t id) {

@@ -15,7 +15,7 @@ struct SetStatus {
   bool Healthy() const;
   std::string_view Health() const;
   // {ok, set, term, leader, waitingFor, expiryHeld, archiveAgeSeconds, members: [{address, role,
-  // entriesBehind, secondsBehind, columnsPercent, note}], jobs}
+  // entriesBehind, secondsBehind, columnsPercent, release, freeBytes, note}], jobs}
   bson::Document ToDocument() const;
   std::string Text() const;
 
@@ -24,6 +24,8 @@ struct SetStatus {
     std::optional<int64_t> entries_behind;  // In applying the log, as the leader sees it.
     std::optional<int64_t> seconds_behind;
     std::optional<int64_t> columns_percent;  // Of its documents, those that have column files.
+    std::optional<int64_t> free_bytes;
+    std::string release;
     std::string note;
     bool progresses = true;
     bool hears_earlier_set = false;
@@ -37,6 +39,22 @@ struct SetStatus {
   std::optional<int64_t> archive_age_seconds;  // Likewise.
   std::vector<Member> members;
   client::SetJobs jobs;
+};
+
+double MeanPercent(const client::SetJobs& members, int64_t id);
+
+// Finds the member that holds up a fleet's jobs the most, and why.
+class Straggler {
+ public:
+  void Consider(const std::string& set, const client::SetJobs& members, int64_t id);
+
+  // {set, member, job, percent, reason}. Both are empty if no job is unfinished.
+  bson::View found() const { return found_; }
+  std::string Text() const;
+
+ private:
+  std::optional<std::tuple<bool, bool, double, double>> lateness_;
+  bson::Document found_;
 };
 
 // Adds `members`: each one's entry for the job.

@@ -10,6 +10,7 @@
 #include "cli/json_argument.h"
 #include "cli/terminal.h"
 #include "collation/spec.h"
+#include "fleet/intents.h"
 
 namespace underway::cli {
 namespace {
@@ -221,6 +222,27 @@ bson::Document IndexTask::Run(Client& client, const TaskObserver& observer, bool
       Pursue(client, ns(), id, "the index " + name, FailIfDropped(observer, name), wait));
 }
 
+fleet::Intent IndexTask::Intent() const {
+  return fleet::ToCreate(ns_, Definition(), docs_per_second_);
+}
+
+fleet::Intent ReplaceTask::Intent() const {
+  return fleet::ToReplace(ns_, name_, key_.empty() ? bson::Document() : Definition(), if_different_,
+                          docs_per_second_);
+}
+
+void DropTask::AddTo(CLI::App& command) {
+  command.add_option("collection", ns_, "DATABASE.COLLECTION")->required();
+  command.add_option("name", name_, "The index's name")->required();
+}
+
+void DropTask::Check() const {
+  if (name_ == "*") throw CLI::ValidationError("name one index: * would drop them all");
+  ns();
+}
+
+fleet::Intent DropTask::Intent() const { return fleet::ToDrop(ns_, name_); }
+
 void ReplaceTask::AddTo(CLI::App& command) {
   command.add_option("collection", ns_, "DATABASE.COLLECTION")->required();
   command.add_option("name", name_, "The index to replace; the new one takes its name")->required();
@@ -258,6 +280,10 @@ void MigrationTask::AddTo(CLI::App& command) {
       ->check(CLI::Range(1, 2));
   command.add_option("--cluster-by", cluster_by_, "For format 2: the field to store together");
   AddRateLimit(command, docs_per_second_);
+}
+
+fleet::Intent MigrationTask::Intent() const {
+  return fleet::ToMigrate(scope_, {format_, cluster_by_}, docs_per_second_);
 }
 
 void MigrationTask::Check() const {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "cli/dry_run.h"
 #include "cli/options.h"
 #include "client/jobs.h"
 
@@ -18,11 +19,16 @@ struct TaskObserver {
 };
 
 // Run returns {jobs: [{ns, id, done, unreachable: [MEMBER], behind: [MEMBER]}]}, where a collection
-// with nothing to do has no id. It throws if a job fails.
+// with nothing to do has no id. It throws if a job fails. Intent says what Run would change.
 class IndexTask {
  public:
+  static constexpr unsigned kRisks = kExpiry | kMissingField;
+
   void AddTo(CLI::App& command);
   bson::Document Run(client::Client& client, const TaskObserver& observer, bool wait) const;
+
+  fleet::Intent Intent() const;
+  bool MayNeedConsent() const { return expire_after_seconds_.has_value(); }
 
   // Throws if the options make no sense.
   void Check() const { Definition(), ns(); }
@@ -47,8 +53,12 @@ class IndexTask {
 // Gives the name of an index to a new one, and leaves no member without either meanwhile.
 class ReplaceTask : public IndexTask {
  public:
+  static constexpr unsigned kRisks = IndexTask::kRisks | kLosingUniqueness;
+
   void AddTo(CLI::App& command);
   bson::Document Run(client::Client& client, const TaskObserver& observer, bool wait) const;
+  fleet::Intent Intent() const;
+  bool MayNeedConsent() const { return !key_.empty(); }
   void Check() const { key_.empty() ? void(ns()) : IndexTask::Check(); }
   // Whether a second run does the work again where the first has done it.
   bool Repeats() const { return !if_different_; }
@@ -59,9 +69,12 @@ class ReplaceTask : public IndexTask {
 
 class MigrationTask {
  public:
+  static constexpr unsigned kRisks = kMissingField;
+
   void AddTo(CLI::App& command);
   bson::Document Run(client::Client& client, const TaskObserver& observer, bool wait) const;
-
+  fleet::Intent Intent() const;
+  static bool MayNeedConsent() { return false; }
   void Check() const;
 
  private:
@@ -70,6 +83,22 @@ class MigrationTask {
   int format_ = 0;
   std::string cluster_by_;
   int64_t docs_per_second_ = 0;
+};
+
+// Dropping an index. It is all Intent: a fleet hides the index first, and one set does not.
+class DropTask {
+ public:
+  static constexpr unsigned kRisks = kLosingUniqueness | kDroppingUsedIndex;
+
+  void AddTo(CLI::App& command);
+  void Check() const;
+  fleet::Intent Intent() const;
+  client::Namespace ns() const { return ParseNamespace(ns_); }
+  const std::string& name() const { return name_; }
+
+ private:
+  std::string ns_;
+  std::string name_;
 };
 
 // The collections of "DATABASE.COLLECTION", "DATABASE", or with an empty scope the whole set.
@@ -95,18 +124,24 @@ struct TaskCommand : SetOptions {
   void AddTo(CLI::App& command) {
     task.AddTo(command);
     AddNoWait(command, no_wait);
+    AddDryRun(command, dry_run);
+    AddConsents(command, Task::kRisks, consents);
     SetOptions::AddTo(command);
   }
   bool Run() const {
     task.Check();
+    if (dry_run) return DryRun(*this, task.Intent(), consents);
     return ReportTask(*this, [this](const TaskObserver& observer) {
       client::Client client(Uri());
+      if (task.MayNeedConsent()) RequireConsents(client, task.Intent(), consents);
       return task.Run(client, observer, !no_wait);
     });
   }
 
   Task task;
   bool no_wait = false;
+  bool dry_run = false;
+  fleet::Consents consents;
 };
 
 }  // namespace underway::cli

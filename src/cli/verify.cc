@@ -238,20 +238,29 @@ class Agenda {
 
 }  // namespace
 
-void Verify::AddTo(CLI::App& command) {
-  command.add_option("scope", scope_, "DATABASE.COLLECTION or DATABASE; by default the whole set");
-  AddRateLimit(command, docs_per_second_);
-  SetOptions::AddTo(command);
+void VerifyOptions::AddTo(CLI::App& command) {
+  command.add_option("scope", scope, "DATABASE.COLLECTION or DATABASE; by default the whole set");
+  AddRateLimit(command, docs_per_second);
 }
 
 bool Verify::Run() const {
-  CheckScope(scope_);
+  CheckScope(options.scope);
   Client client(Uri());
   ProgressDisplay display;
+  const Verification result = options.Check(client, display);
+  Print(result.ToDocument(), Table(result.rows) + (result.passed ? "Passed.\n" : "FAILED.\n"));
+  return result.passed;
+}
+
+bson::Document Verification::ToDocument() const {
+  return Command("ok", passed).Add("checks", checks.view().AsArray()).Finish();
+}
+
+Verification VerifyOptions::Check(Client& client, ProgressDisplay& display) const {
   bool passed = true;
   bson::Builder checks;
   std::vector<Row> rows = {{"COLLECTION", "MEMBER", "POSITION", "RESULT"}};
-  Agenda agenda(client, scope_);
+  Agenda agenda(client, scope);
   while (const std::optional<Namespace> next = agenda.Next()) {
     const Namespace& ns = *next;
     display.Say("Verifying " + ns.Full());
@@ -260,12 +269,11 @@ bool Verify::Run() const {
     NoteBuilds(client, ns, building);
     const int64_t position = client::PinSnapshot(client);
     const std::string leader_address = client.Leader();
-    const std::vector<Findings> members =
-        Examine(client, {ns, position, docs_per_second_}, display);
+    const std::vector<Findings> members = Examine(client, {ns, position, docs_per_second}, display);
     NoteBuilds(client, ns, building);
     const auto leader = std::ranges::find(members, leader_address, &Findings::address);
     if (leader == members.end()) Fail(Code::kNodeNotFound, "the leader left the set meanwhile");
-    if (leader->validation.code == Code::kNamespaceNotFound && ns.Full() != scope_) {
+    if (leader->validation.code == Code::kNamespaceNotFound && ns.Full() != scope) {
       display.Say(ns.Full() + " was dropped or renamed meanwhile");
       agenda.NoteMissing();
       continue;
@@ -290,9 +298,7 @@ bool Verify::Run() const {
       rows.push_back({ns.Full(), member.address, fmt::to_string(position), result});
     }
   }
-  Print(Command("ok", passed).Add("checks", checks.Finish().view().AsArray()).Finish(),
-        Table(rows) + (passed ? "Passed.\n" : "FAILED.\n"));
-  return passed;
+  return {passed, checks.Finish(), std::move(rows)};
 }
 
 }  // namespace underway::cli

@@ -5,17 +5,34 @@
 #pragma once
 
 #include "cli/options.h"
+#include "cli/terminal.h"
 
 namespace underway::cli {
 
-class Verify : public SetOptions {
- public:
+struct Verification {
+  bson::Document ToDocument() const;
+
+  bool passed = false;
+  bson::Document checks;  // An array.
+  std::vector<Row> rows;  // With a heading.
+};
+
+struct VerifyOptions {
   void AddTo(CLI::App& command);
+  Verification Check(client::Client& client, ProgressDisplay& display) const;
+
+  std::string scope;
+  int64_t docs_per_second = 0;
+};
+
+struct Verify : SetOptions {
+  void AddTo(CLI::App& command) {
+    options.AddTo(command);
+    SetOptions::AddTo(command);
+  }
   bool Run() const;
 
- private:
-  std::string scope_;
-  int64_t docs_per_second_ = 0;
+  VerifyOptions options;
 };
 
 }  // namespace underway::cli

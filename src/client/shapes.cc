@@ -10,17 +10,35 @@ namespace {
 // A shape that ranks low on every member can still rank high in their sum.
 constexpr size_t kAskedPerListed = 10;
 
-void Add(Shape& sum, bson::View shape) {
-  const auto number = [shape](const char* name) { return ToInteger(Field(shape, name)); };
-  sum.count += number("count");
-  sum.total_micros += number("totalMicros");
-  sum.max_micros = std::max(sum.max_micros, number("maxMicros"));
-  sum.keys_examined += number("keysExamined");
-  sum.documents_examined += number("docsExamined");
-  sum.returned += number("docsReturned");
-  sum.indexes = bson::Document(ToArray(Field(shape, "indexes")));
-  const std::string_view plan = ToString(Field(shape, "plan"));
-  if (std::ranges::count(sum.plans, plan) == 0) sum.plans.emplace_back(plan);
+Shape ShapeOf(bson::View listed) {
+  const auto number = [listed](const char* name) { return ToInteger(Field(listed, name)); };
+  const auto text = [listed](const char* name) {
+    return std::string(ToString(Field(listed, name)));
+  };
+  return {text("ns"),
+          text("shape"),
+          {text("plan")},
+          number("count"),
+          number("totalMicros"),
+          number("maxMicros"),
+          number("keysExamined"),
+          number("docsExamined"),
+          number("docsReturned"),
+          bson::Document(ToArray(Field(listed, "indexes")))};
+}
+
+void Add(Shape& sum, const Shape& shape) {
+  sum.count += shape.count;
+  sum.total_micros += shape.total_micros;
+  sum.max_micros = std::max(sum.max_micros, shape.max_micros);
+  sum.keys_examined += shape.keys_examined;
+  sum.documents_examined += shape.documents_examined;
+  sum.returned += shape.returned;
+  // The advice of a part that lacks an index counts.
+  if (sum.MissingIndexes().empty() || !shape.MissingIndexes().empty()) sum.indexes = shape.indexes;
+  for (const std::string& plan : shape.plans) {
+    if (std::ranges::count(sum.plans, plan) == 0) sum.plans.push_back(plan);
+  }
 }
 
 }  // namespace
@@ -52,20 +70,25 @@ std::vector<Shape> ListShapes(Client& client, const std::vector<std::string>& ad
                                      .Add("limit", uint64_t{limit * kAskedPerListed})
                                      .Add("ns", scope)
                                      .Finish();
-  std::map<std::pair<std::string, std::string>, Shape> sums;
+  std::vector<Shape> parts;
   for (const std::string& address : addresses) {
     try {
       const bson::Document reply = client.RunOn(address, "admin", command);
       for (const bson::Element& element : ToArray(Field(reply, "shapes"))) {
-        const bson::View shape = ToDocument(element);
-        const std::string ns(ToString(Field(shape, "ns")));
-        const std::string text(ToString(Field(shape, "shape")));
-        Add(sums.try_emplace({ns, text}, Shape{ns, text}).first->second, shape);
+        parts.push_back(ShapeOf(ToDocument(element)));
       }
     } catch (const Error& error) {
       if (!MayRetry(error) && error.code() != Code::kCommandNotFound) throw;
       silent.push_back(address);
     }
+  }
+  return SumShapes(parts, limit);
+}
+
+std::vector<Shape> SumShapes(const std::vector<Shape>& parts, size_t limit) {
+  std::map<std::pair<std::string, std::string>, Shape> sums;
+  for (const Shape& part : parts) {
+    Add(sums.try_emplace({part.ns, part.text}, Shape{part.ns, part.text}).first->second, part);
   }
   std::vector<Shape> shapes;
   shapes.reserve(sums.size());

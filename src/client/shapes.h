@@ -32,4 +32,7 @@ std::vector<Shape> ListShapes(Client& client, const std::vector<std::string>& ad
                               const std::string& scope, size_t limit,
                               std::vector<std::string>& silent);
 
+// The costliest `limit`, after those of one namespace and text are added up.
+std::vector<Shape> SumShapes(const std::vector<Shape>& parts, size_t limit);
+
 }  // namespace underway::client

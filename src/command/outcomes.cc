@@ -4,6 +4,7 @@
 
 #include "query/profile.h"
 #include "runtime/account.h"
+#include "runtime/machine.h"
 
 namespace underway::command::outcomes {
 namespace {
@@ -52,7 +53,8 @@ void AddTo(bson::Builder& reply) {
   reply.Close().Open("requests").Add("rejected", rejections.value());
   reply.Add("documentsExamined", query::DocumentsExamined());
   reply.Add("tableReads", metrics::table_reads.value());
-  reply.Add("processorSeconds", ForegroundSeconds()).Close();
+  static const int cores = runtime::Machine::Read().threads();
+  reply.Add("cores", cores).Add("processorSeconds", ForegroundSeconds()).Close();
 }
 
 }  // namespace underway::command::outcomes

@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{address: string, role: string, entriesBehind?: number, secondsBehind?: number,
- *   note: string}} Member
+ *   release?: string, note: string}} Member
  * @typedef {{address: string, readsPerSecond?: number, writesPerSecond?: number,
  *   storedBytes: number, freeBytes?: number}} Load
  * @typedef {{ns: string, shape: string, count: number, totalMicros: number, docsExamined: number,
@@ -15,11 +15,13 @@
  * @typedef {{age: number, read?: number, write?: number}} Sample Seconds ago, and p99 in ms.
  * @typedef {{name: string, health: string, error?: string, waitingFor?: string[],
  *   members?: Member[], jobs?: Job[], latency: Sample[], load?: Load[],
- *   shapes?: Shape[], expiryHeld?: string[], archiveAgeSeconds?: number}} ReplicaSet
+ *   shapes?: Shape[], expiryHeld?: string[], archiveAgeSeconds?: number,
+ *   drift?: string[], rollout?: string}} ReplicaSet
  * @typedef {Node | string} Child
  */
 
 const PLOT_SECONDS = 300;
+const LONGEST_ARCHIVE_AGE = 60;
 /** @type {Record<string, string>} */
 const ROLE_MARKS = { leader: "L", follower: "F", recovering: "R" };
 /** @type {Record<string, string>} */
@@ -110,6 +112,12 @@ function jobsSummary(jobs) {
   return [...bar(sum / Math.max(1, members.length)), `${paused} ${title(jobs[0])}${more}`];
 }
 
+/** @param {string[] | undefined} drift */
+function driftSummary(drift) {
+  if (!drift?.length) return make("span", {}, drift ? "none" : "");
+  return make("span", { class: "warn" }, `${drift.length} to change`);
+}
+
 /** @param {ReplicaSet} set */
 function summary(set) {
   const members = set.members ?? [];
@@ -125,6 +133,10 @@ function summary(set) {
     make("span", { class: `chip ${role}`, title: `${address}: ${role}` }, ROLE_MARKS[role] ?? "×"),
   );
   const last = set.latency.at(-1);
+  const releases = [...new Set(members.flatMap((member) => member.release ?? []))].sort();
+  const age = set.archiveAgeSeconds;
+  const jobs = jobsSummary(set.jobs ?? []);
+  const rollout = set.rollout ? [make("span", { class: "warn" }, `roll-out ${set.rollout} `)] : [];
   return [
     make("b", { class: "name", title: set.name }, set.name),
     make("span", { class: HEALTH_CLASSES[set.health] ?? "bad" }, set.health.toLowerCase()),
@@ -136,7 +148,14 @@ function summary(set) {
       load.length > 0 ? `${total("readsPerSecond")}, ${total("writesPerSecond")}` : "",
     ),
     make("span", {}, free.length > 0 ? gibibytes(Math.min(...free)) : ""),
-    make("span", {}, ...(set.error ? [set.error] : jobsSummary(set.jobs ?? []))),
+    make("span", releases.length > 1 ? { class: "warn" } : {}, releases.join(", ")),
+    make(
+      "span",
+      age !== undefined && age > LONGEST_ARCHIVE_AGE ? { class: "bad" } : {},
+      age === undefined && set.health === "healthy" ? "none" : duration(age),
+    ),
+    driftSummary(set.drift),
+    make("span", {}, ...(set.error ? [set.error] : jobs.length > 0 ? jobs : rollout)),
     make(
       "span",
       {},
@@ -216,6 +235,7 @@ function detail(set) {
     return [
       member.address,
       member.role,
+      member.release ?? "",
       duration(member.secondsBehind),
       count(member.entriesBehind),
       count(load?.readsPerSecond),
@@ -228,6 +248,7 @@ function detail(set) {
   const headings = [
     "Member",
     "Role",
+    "Release",
     "Lag",
     "Entries",
     "Reads/s",
@@ -246,6 +267,9 @@ function detail(set) {
       ...(set.archiveAgeSeconds === undefined
         ? []
         : [make("p", {}, `The archive is ${set.archiveAgeSeconds} s behind.`)]),
+      ...(set.rollout ? [make("p", {}, `Roll-out ${set.rollout}`)] : []),
+      ...(set.drift?.length ? [make("h2", {}, "Drift")] : []),
+      ...(set.drift ?? []).map((change) => make("p", {}, change)),
       ...(set.jobs ?? []).flatMap(jobDetail),
     ),
     make("div", {}, make("h2", {}, "p99 latency"), plot(set.latency, 420, 170, true)),
@@ -277,13 +301,16 @@ async function refresh() {
   const status = /** @type {Element} */ (document.getElementById("summary"));
   try {
     const response = await fetch("sets.json", { signal: AbortSignal.timeout(5000) });
-    /** @type {{sets: ReplicaSet[]}} */
-    const { sets } = await response.json();
+    /** @type {{sets: ReplicaSet[], schemaError?: string}} */
+    const { sets, schemaError } = await response.json();
     draw(sets);
     const healthy = sets.filter((set) => set.health === "healthy").length;
     const busy = sets.filter((set) => set.jobs?.length).length;
     status.textContent = `${healthy} of ${sets.length} sets healthy, ${busy} running jobs`;
-    status.className = "";
+    const drifting = sets.filter((set) => set.drift?.length).length;
+    if (drifting > 0) status.textContent += `, ${drifting} with drift`;
+    if (schemaError) status.textContent += `. Drift is unknown: ${schemaError}`;
+    status.className = schemaError ? "bad" : "";
   } catch {
     status.textContent = "The dashboard's server does not answer. What follows is out of date.";
     status.className = "bad";

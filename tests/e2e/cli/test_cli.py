@@ -358,7 +358,7 @@ def test_a_local_set_refuses_tls(tmp_path, command):
         "",
         "index",
         "index create a.b firm:2",
-        "index create a.b firm --dry-run",
+        "index create a.b firm:2 --dry-run",
         "index drop a.b *",
         "migrate --to 1",
         "migrate a.b --to 2",

@@ -76,12 +76,15 @@ def test_the_canary_goes_alone_and_an_interrupted_roll_is_joined(fleet):
     assert [len(each.members[0].jobs(all=True)) for each in fleet.sets] == [1] * 4
 
 
-def test_unreachable_sets_stop_no_other(fleet):
+def test_an_unreachable_canary_stops_the_roll_and_no_other_set_does(fleet):
+    migrate = ("migrate", "shop.invoices", "--to", 2, "--cluster-by", "firm")
     fleet.sets[0].members[0].pause()
     fleet.sets[2].members[0].kill()
     assert [entry["ok"] for entry in fleet.run("status", code=1)] == [False, True, False, True]
-    states = fleet.states("migrate", "shop.invoices", "--to", 2, "--cluster-by", "firm", code=1)
-    assert states == ["unreachable", "done", "unreachable", "done"]
+    assert fleet.states(*migrate, code=1) == ["unreachable", "skipped", "unreachable", "skipped"]
+    assert [each.members[0].jobs(all=True) for each in fleet.sets[1::2]] == [[], []]
+    fleet.sets[0].members[0].resume()
+    assert fleet.states(*migrate, code=1) == ["done", "done", "unreachable", "done"]
     for collection in fleet.invoices[1::2]:
         assert collection.database.command("collStats", "invoices")["storageFormat"] == 2
 

@@ -303,7 +303,8 @@ def test_create_fails_if_its_index_is_being_replaced_by_another(make_set):
     members.client.shop.c.insert_many({"a": i, "b": i} for i in range(2000))
     where = ("--no-wait", "--uri", members.uri)
     members.client.shop.c.create_index("a", name="n", unique=True)
-    underway("index", "replace", "shop.c", "n", "b", "--docs-per-second=1", *where)
+    consent = "--accept-losing-uniqueness"
+    underway("index", "replace", "shop.c", "n", "b", "--docs-per-second=1", consent, *where)
     create = ("index", "create", "shop.c", "a", "--name", "n", "--unique")
     result = underway(*create, *where, check=False)
     assert result.returncode == 1 and "is being replaced" in result.stderr

@@ -6,6 +6,7 @@ import http.client
 import json
 import os
 import re
+import shutil
 import socket
 import ssl
 import subprocess
@@ -14,7 +15,7 @@ from html.parser import HTMLParser
 from pathlib import Path
 
 import pytest
-from harness import BINARY, TIMEOUT, underway, wait_until
+from harness import BINARY, TIMEOUT, lack, underway, wait_until
 from locked_set import create_first_user, key_flags, tls_flags
 from pymongo.errors import DuplicateKeyError
 
@@ -230,6 +231,51 @@ def test_the_page_shows_forty_sets_and_names_stay_text(make_set, tmp_path):
     assert any(path["class"] == "write" and "L" in path["d"] for path in page.find("path"))
     links = [a.get("src") or a.get("href") for a in page.find("script") + page.find("link")]
     assert sorted(links) == ["app.js", "style.css"]
+
+
+def test_the_page_shows_drift_releases_and_the_archives_age(make_set, tmp_path):
+    sets = [make_set(1, name=name) for name in ("first", "drifted")]
+    for each in sets:
+        each.client.shop.invoices.insert_one({})
+    sets[0].client.shop.invoices.create_index("number", unique=True, name=MARKUP)
+    sets[0].client.admin.command("reportArchive", int(time.time() - 3600) * 1000)
+    (tmp_path / "sets").write_text("\n".join(each.uri for each in sets))
+    port = sets[0].reserve_port()
+
+    def is_known():
+        shown = json.loads(get(port, "/sets.json")[1])["sets"]
+        return all("drift" in each and "members" in each for each in shown)
+
+    with dashboard(port, "--sets", tmp_path / "sets") as url:
+        wait_until(is_known, "both schemas")
+        page = Page(url, tmp_path / "profile")
+    assert any(text.endswith(", 1 with drift") for text in page.texts)
+    assert page.texts.count("1 to change") == 1 and not page.find("img")
+    assert any("build the index" in text and MARKUP in text for text in page.texts)
+    release = underway("--version").stdout.split()[1]
+    assert page.texts.count(release) == 4  # In each set's row, and its member's.
+    assert any(re.fullmatch(r"6\d min", text) for text in page.texts)
+    status = underway("fleet", "status", "--sets", tmp_path / "sets").stdout.splitlines()
+    assert re.search(rf"{release} .* [KMGT]iB +1h0\dm behind +none", status[1])
+    assert re.search(r"iB +none +1 to change", status[2])
+
+
+def test_the_alert_rules_pass_promtool_and_name_only_real_metrics(make_set):
+    root = Path(__file__).resolve().parents[3]
+    promtool = shutil.which("promtool", path=f"{root}/build/promtool:{os.environ['PATH']}")
+    if not promtool:
+        lack("promtool: run `make promtool`")
+    rules = root / "packaging" / "alerts.yml"
+    subprocess.run([promtool, "check", "rules", rules], check=True)
+    cases = Path(__file__).with_name("alert_cases.yml")
+    subprocess.run([promtool, "test", "rules", cases], check=True)
+    members = make_set(1, start=False)
+    (port,) = start_with_http(members)
+    members.start()
+    start_slow_build(members.client.shop, "slow")
+    members.client.admin.command("reportArchive", int(time.time()) * 1000)
+    named = set(re.findall(r"\bunderway_\w+", rules.read_text()))
+    wait_until(lambda: named <= set(re.findall(r"(?m)^\w+", get(port, "/metrics")[1])), "metrics")
 
 
 def test_the_page_does_not_wait_for_a_frozen_member_to_time_out(make_set):

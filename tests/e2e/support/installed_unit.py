@@ -1,6 +1,7 @@
 """Starts, reloads and stops a member by the lines of an installed unit and its example settings.
 
 installed_unit.py ROOT PREFIX, where ROOT stands for / and PREFIX is where the files lie within it.
+It also runs the units of a roll-out and of an archiver against that member.
 Only addresses and the places of files are replaced.
 """
 
@@ -69,6 +70,29 @@ def check(root, prefix, members):
     subprocess.run(expand(unit["ExecReload"], {"MAINPID": str(member.process.pid)}), check=True)
     wait_until(lambda: serves(second), "the new certificate")
     member.new_client(username="root", password="secret").shop.invoices.insert_one({})
+
+    def command(name, settings_name, **values):
+        words = expand(
+            read(f"lib/systemd/system/{name}.service")["ExecStart"],
+            read(f"share/doc/underway/examples/{settings_name}") | values,
+        )
+        return [root + words[0], *(word.replace("%i", "eu1") for word in words[1:])]
+
+    uri = f"mongodb://root@{member.address}/?tls=true&tlsCAFile={etc}/ca.pem"
+    for name in ("ops", "archiver"):
+        (etc / f"{name}.password").write_text("secret")
+    (etc / "sets.txt").write_text(uri)
+    (etc / "schema.json").write_text('{"collections": {"shop.new": {}}}')
+    subprocess.run(command("underway-rollout", "rollout.conf"), check=True)
+    client = member.new_client(username="root", password="secret")
+    assert "new" in client.shop.list_collection_names()
+    Path(f"{member.dir}-archives").mkdir()  # As StateDirectory does.
+    with subprocess.Popen(command("underway-archive@", "archive.conf", URI=uri)) as archiver:
+        try:
+            wait_until(lambda: "archiveAgeSeconds" in client.admin.command("listJobs"), "a base")
+        finally:
+            archiver.terminate()
+    assert archiver.returncode == 0
     member.stop()
 
 

@@ -1,13 +1,14 @@
-#include "cli/fleet_file.h"
+#include "fleet/fleet_file.h"
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <map>
 
 #include "base/error.h"
 #include "base/text.h"
 
-namespace underway::cli {
+namespace underway::fleet {
 namespace {
 
 constexpr std::string_view kBlanks = " \t";
@@ -66,17 +67,22 @@ std::vector<client::Uri> ParseFleet(std::string_view text) {
 }
 
 std::vector<client::Uri> ReadFleet(const std::string& path) {
-  constexpr size_t kMaxFileBytes = 1 << 20;
+  return ParseFleet(ReadText(path, 1));
+}
+
+std::string ReadText(const std::string& path, size_t most_mib) {
   std::ifstream file(path, std::ios::binary);
-  if (!file) FailErrno("read " + path);
-  std::string text(kMaxFileBytes + 1, '\0');
-  text.resize(file.read(text.data(), std::ssize(text)).gcount());
-  if (text.size() > kMaxFileBytes) Fail(Code::kFailedToParse, "{} is over 1 MiB", path);
-  return ParseFleet(text);
+  std::string text;
+  for (std::array<char, 4096> piece{}; file && text.size() <= most_mib << 20;) {
+    text.append(piece.data(), file.read(piece.data(), piece.size()).gcount());
+  }
+  if (text.size() > most_mib << 20) Fail(Code::kFailedToParse, "{} is over {} MiB", path, most_mib);
+  if (!file.eof()) FailErrno("read " + path);
+  return text;
 }
 
 std::string SetName(const client::Uri& uri) {
   return uri.set_name.empty() ? uri.hosts[0] : uri.set_name + "/" + uri.hosts[0];
 }
 
-}  // namespace underway::cli
+}  // namespace underway::fleet
