@@ -17,6 +17,7 @@ The lists below say what each design note decided.
 - [Health means progress](design/health.md): A member is healthy if it keeps pace with the majority, and not merely if it sends heartbeats.
 - [Handing over without an error](design/handover.md): A leader tells drivers first, and goes on taking writes until they stop.
 - [Who leads](design/who-leads.md): One ranking moves the lead, and a bridge masks a partial partition.
+- [A leader that is late with its build](design/late-leaders.md): It replicates in fewer rounds, and hands over early only where it would have to anyway.
 - [Quick failover](design/quick-failover.md): Followers stand at once, in a line that the leader has named.
 - [Asking for the time](design/clock-rounds.md): A date or an expiry uses only the clock readings of a round that began after it was asked for.
 - [Restoring to a time after the clocks went back](design/clock-setbacks.md): Entries record the true time while stamps stand still, and a restore refuses a time that came twice.

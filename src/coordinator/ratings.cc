@@ -6,6 +6,8 @@
 namespace underway::coordinator {
 namespace {
 
+constexpr int kPaceDoubt = 2;  // The rest of a build may go this many times as fast.
+
 // Only the leader can judge a unique build, and it needs its own copy for that.
 bool AwaitsLeader(const View& view, const catalog::Job& job) {
   return job.running() && job.kind == catalog::JobKind::kIndex && IsMajority(view, job.votes) &&
@@ -45,7 +47,10 @@ bool Ratings::GraceHasEnded(const View& view, int64_t now_ms) {
     if (led_.contains(id)) {
       auto& [since_ms, until_ms] = led_.at(id);
       if (!until_ms) until_ms = now_ms + std::max(kGraceMs, 2 * (now_ms - since_ms));
-      if (now_ms < *until_ms && !view.halted.contains(id)) continue;
+      // Waiting for a copy that will be far too late would not even spare the handover.
+      const int64_t ms_left = view.ms_left.contains(id) ? view.ms_left.at(id) : 0;
+      const bool hopeless = now_ms + ms_left / kPaceDoubt > *until_ms + kGraceMs;
+      if (now_ms < *until_ms && !hopeless && !view.halted.contains(id)) continue;
     }
     late_since_ms_[id] = before.contains(id) ? before.at(id) : now_ms;
   }

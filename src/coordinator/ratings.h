@@ -14,7 +14,8 @@ class Ratings {
  public:
   // A leader that takes all writes counts as complete until it has been late with one build for
   // this long. One that led the build counts so while its copy advances: nobody relies on it yet.
-  // But that ends after twice the time that a majority took.
+  // But that ends after twice the time that a majority took, or as soon as its pace shows that it
+  // will need far longer.
   static constexpr int64_t kGraceMs = 10'000;
 
   // A member is left out unless its report is of the leader's present indexes.

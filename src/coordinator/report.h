@@ -48,8 +48,10 @@ struct View {
   bool has_all_committed = true;     // Likewise for every committed index.
   std::set<catalog::JobId> unready;  // The builds with an index that is incomplete here.
   std::set<catalog::JobId> halted;   // Those of them that are paused, failing or short of space.
-  bool wants_aside = false;          // It has a migration to do in place.
-  bool defers_writes = false;        // It has begun one.
+  // For those that have begun here, how long their pace says that they will still take.
+  std::map<catalog::JobId, int64_t> ms_left;
+  bool wants_aside = false;    // It has a migration to do in place.
+  bool defers_writes = false;  // It has begun one.
 
   // The rest matters only on a leader whose term's first entry is applied.
   bool leading = false;

@@ -464,6 +464,9 @@ class Engine::Parts {
         } else if (const LocalState own = runner_.State(index.job);
                    own.note.empty() && !own.reading.stands_still) {
           advancing = true;
+          if (const auto& left = own.reading.seconds_left) {
+            view.ms_left[index.job] = std::llround(*left * 1000);
+          }
         } else {
           waiting.insert(index.job);
         }

@@ -26,6 +26,7 @@
 #include "replica/replica.h"
 #include "replica/restored_store.h"
 #include "replica/retention.h"
+#include "replica/round_pace.h"
 #include "replica/status_tracker.h"
 #include "replica/time_requests.h"
 
@@ -51,6 +52,7 @@ class Driver {
     bool verified = false;
     Position commit = 0;
     Position durable_commit = 0;
+    Position led_to = 0;    // The end of its log, if it leads.
     int64_t in_flight = 0;  // Entries that this leader has logged and not applied.
     bool leaving = false;
     bool in_notice = false;
@@ -60,7 +62,7 @@ class Driver {
   void Run();
   // Returns when to look again.
   Deadline KeepShortTimers();
-  void Rest() const;
+  void Rest();
   void LookAtIndexes();
   uint64_t OpeningSeconds() const;
   void Tick();
@@ -115,6 +117,7 @@ class Driver {
   std::vector<Committed> committed_;
   Position last_handed_ = 0;
   NodeView view_;
+  RoundPace pace_;
   raft::StoreState store_{.equipped_at = 0};
   Position led_commit_ = 0;  // The commit position when this member was last seen leading.
   bool withdrawn_ = false;   // A follower that clients should leave.

@@ -42,6 +42,7 @@ class CoordinatorTest : public testing::Test {
             .has_all_committed = job().running() || progress.complete,
             .unready = progress.complete ? std::set<catalog::JobId>() : std::set{job_},
             .halted = halted_ ? std::set{job_} : std::set<catalog::JobId>(),
+            .ms_left = {{job_, ms_left_}},
             .leading = member == "a",
             .voters = {"a", "b", "c", "d", "e"},
             .nonvoters = nonvoters_,
@@ -94,6 +95,7 @@ class CoordinatorTest : public testing::Test {
 
   catalog::Catalog catalog_;
   catalog::JobId job_ = 0;
+  int64_t ms_left_ = 0;
   std::map<MemberId, Progress> progress_;
   Members reachable_{"a", "b", "c", "d", "e"};
   Members nonvoters_;
@@ -175,6 +177,21 @@ TEST_F(CoordinatorTest, ButOnlyForTwiceTheTimeThatAMajorityTook) {
   Settle(60'000);
   Complete({"b", "c", "d"});
   EXPECT_EQ(Settle(120'000), std::nullopt);
+  EXPECT_EQ(Settle(Ratings::kGraceMs), "b");
+}
+
+TEST_F(CoordinatorTest, AndNotAtAllIfItsPaceIsFarTooSlow) {
+  halted_ = false;
+  Build(false);
+  Settle();
+  ms_left_ = 250'000;
+  Settle(60'000);
+  Complete({"b", "c", "d"});
+  EXPECT_EQ(Settle(), std::nullopt);
+  ms_left_ -= 20'000;
+  EXPECT_EQ(Settle(20'000), std::nullopt);  // At twice that pace it would be in time.
+  ms_left_ = 600'000;
+  EXPECT_EQ(Settle(), std::nullopt);
   EXPECT_EQ(Settle(Ratings::kGraceMs), "b");
 }
 
