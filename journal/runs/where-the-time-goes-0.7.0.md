@@ -280,3 +280,7 @@ This run had no final audit.
 
 It was written before the run. At the peak, requests take three cores of each machine, which is several times what they take in memory on one machine. What do those cores do, by a profile taken there?
 And where does a build's time go on the stand-in, five machines of 2 cores with capped disks, which has not run since columns cover small documents?
+
+## The fourth question
+
+It was written before the run. With background threads spread over the cores and with dense blocks, is the peak held, and how long do builds take? Does a leader that replicates in fewer rounds finish sooner, on both kinds of machine?
