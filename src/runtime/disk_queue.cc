@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 namespace underway::runtime {
@@ -75,6 +76,14 @@ void DiskQueue::Observe(Seconds elapsed, DiskUse foreground, double capped_bytes
   for (const auto unit : {&DiskUse::bytes, &DiskUse::operations}) {
     foreground_.*unit =
         std::max(0.0, std::lerp(foreground_.*unit, foreground.*unit / elapsed.count(), weight));
+  }
+  // Requests cannot show more than they are left. So while the disk stays full, they are taken to
+  // want half of the rest.
+  const bool full = capped_bytes > (1 - kStatedMargin.bytes / 2) * ceiling_.bytes * elapsed.count();
+  full_for_ = full && shared ? full_for_ + elapsed : Seconds::zero();
+  if (full_for_ > kForegroundMemory) {
+    foreground_.bytes = std::midpoint(foreground_.bytes, ceiling_.bytes);
+    full_for_ = {};
   }
   const bool had_cap = finder_.cap() != nullptr;
   finder_.Observe(elapsed, foreground_);

@@ -60,6 +60,7 @@ class DiskQueue {
   ByPriority<Share> shares_ = SharesFor({});
   bool shared_ = false;
   DiskUse foreground_;  // In a second, of late: all that was not charged.
+  Seconds full_for_{};  // Under a stated cap on bytes.
   double charged_bytes_ = 0;
 };
 

@@ -247,6 +247,33 @@ TEST(DiskPolicy, TakesWhatTheLogLeavesOfAStatedCapAndSeesNoOtherCap) {
   }
 }
 
+// Requests wait behind background reads, and so get only what those leave.
+TEST(DiskPolicy, GivesWaySoonWhenRequestsWantFarMoreOfAStatedCap) {
+  constexpr double kCap = 10 * kMiB;
+  constexpr Seconds kTick = Policy::kWaitsInterval;
+  DiskQueue queue;
+  queue.SetCeiling({.bytes = kCap});
+  Deadline now;
+  // Returns for how long requests got less than they wanted.
+  const auto run = [&](double wanted) {
+    Seconds starved{};
+    for (int tick = 0; tick < 300; ++tick) {
+      const double background = std::min(queue.rate(), kCap - wanted / 4);
+      const double served = std::min(wanted, kCap - background);
+      if (served < wanted) starved += kTick;
+      queue.Charge(now += Policy::kWaitsInterval, Priority::kUpkeep,
+                   {background * kTick.count(), 1}, {});
+      queue.Observe(kTick, {}, (background + served) * kTick.count(), /*shared=*/true);
+    }
+    EXPECT_NEAR(queue.rate() + wanted, 0.95 * kCap, 0.01 * kCap);
+    return starved;
+  };
+  run(0.25 * kCap);
+  EXPECT_LT(run(0.55 * kCap).count(), 1);
+  run(0.25 * kCap);
+  EXPECT_LT(run(0.8 * kCap).count(), 1.5);
+}
+
 TEST(DiskPolicy, KnowsWhenOperationsAreScarce) {
   const DiskCap cap{.bytes = 125 * kMiB, .operations = 600};
   Simulation simulation({.cap = cap, .beats = true}, {.disk = {cap, cap}});
