@@ -75,7 +75,8 @@ def capped(member: Member, disk: Path, megabytes: int) -> Iterator[None]:
         (group / "cgroup.procs").write_text(str(member.process.pid))
         yield
     finally:
-        member.kill()
+        if member.process.poll() is None:
+            (group.parent / "cgroup.procs").write_text(str(member.process.pid))
         group.rmdir()
 
 

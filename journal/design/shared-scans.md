@@ -1,78 +1,76 @@
 # Members share a scan
 
-**This is a design. None of it is built.** A prototype with a shared folder for a network took a build without a column from 70 s to 23.
+`src/job/sharing/shares.h` has the rules and their invariants. This note has the reasons, and what changed between the design and the code.
 
 ## The problem
 
-Every member reads the same documents and sorts the same entries. That is cheap from columns, and dear in two cases:
+Every member read the same documents and sorted the same entries. That is cheap from columns, and dear in two cases:
 
-- **No column.** Each member reads its whole collection, 1.5 hours at 2 TB, to keep about 30 bytes of each document.
+- **No column.** Each member reads its whole collection, 1.5 hours at 2 TB, to keep about 50 bytes of each document. A prototype with a shared folder for a
+  network took such a build from 70 s to 23.
 - **One slow member.** At full size the last member took up to nine times as long as the median one. An index is live only once the leader has
   it, and the leader has the fewest spare cores.
 
-Since [every short field has a column](column-files.md#every-short-field), the first case is left to prose, long values and text indexes. So the
-second now matters more. From columns the scan is about 60% of a build's processor time, and the merge cannot be shared, since it meets the member's
-own side buffer. Taking runs therefore saves a slow member at most 60%, less the 13 to 28 bytes of each entry that it must receive and write.
-Without a column it saves over 90%.
-
 ## The rule
 
-A run is a set of entries, and the range of document keys that they came from. Give it two log positions: `first` and `last`, between which
-lies every state of a document that it read. A scan of table files reads no state older than the last barrier, and none newer than what is applied.
+A run is a set of entries, and the document keys that they came from. Its offer adds two log positions, `first` and `last`, between which lies every state
+that it read. A member may take it if all of these hold:
 
-A member may take a run for a range R if all of these hold:
+1. **It has buffered every write after `first`.** An entry without a side record has not changed since, so the run has it right.
+2. **It has applied `last`, in the same history, before its scan ends.** Otherwise it could finish with entries from its own future.
+3. **The job, the storage format, the indexes by slot and their key versions are the giver's.** Each request carries a checksum of those.
 
-1. **It has buffered every write to R after `first`.** A document that has not changed since then has the right entries in the run. One that has changed
-   has a side record that deletes each entry of the state that the run read, since that state's successor was buffered too.
-2. **It has applied `last`, and a barrier has made that durable, before a checkpoint names the run.** Otherwise it could merge entries from its own future,
-   crash, and finish with the leader of another term before their side records exist. All of those positions are committed, so they will come.
-3. **The job, the history id, the storage format, the targets by slot and their key versions are the giver's.** Document keys differ between formats.
-4. **R is within its `scan_left`.** A run is taken whole or not at all, and only its sources leave `scan_left`.
+Scanning a range twice is harmless, since the merge drops repeats. So members never have to agree on who scans what, and nothing is in the log.
 
-The first condition is what the *mark* breaks: a member buffers nothing past its mark, and raises it as it scans. So each member records the position at
-which each stage began to be buffered, which is at most eight numbers in its checkpoint. A member that expects to take runs raises its mark to the end at once.
-A member that began the job late has a later position than any run, and scans alone.
+## What the design had wrong
 
-## Who scans what
-
-The decision is a pure state machine on each member, with no coordinator and nothing in the log. Its inputs are its own `scan_left`, the time, and what
-the others last said on the connection that already carries progress: their `scan_left`, and the runs that they offer.
-
-| State | It does |
+| The design | What was built, and why |
 |---|---|
-| From columns, keeping pace | Scans alone, as today, and offers its runs |
-| From columns, under half the median's progress after a round | Takes offered runs from the end of its `scan_left`, while its workers go on from the start |
-| Whole documents | The voters other than the leader cut the keys into equal shares, by the split points of the lowest-numbered one. Each scans its own first, and takes the others' |
-| A share's owner is silent for 10 s, or has half the taker's own speed | Scans that share itself, from the far end |
+| A member that began later than the giver scans alone | A slow member always begins later, and tables may show one state for a whole scan. So it would have taken nothing. Each poll now carries the asker's position as a *floor*, and the giver reads no older state from its next piece on. That costs it one barrier |
+| A position for each of eight stages | One position. A member that takes runs drops its mark first |
+| A barrier before a checkpoint names a taken run | That is a flush every 3 s, and one took 21 s on a capped disk. The checkpoint holds the latest `last` and its history id instead, and only the end of the scan waits for it. If the set was forced meanwhile, the runs are dropped |
+| Positions of runs in the checkpoint | Offers are in memory. Takers follow within a second, so a restart of the giver loses little |
+| Equal shares among the followers, by one member's split points, and a timeout of 10 s | No shares. Each says what it has in hand, goes on in its stretch until it meets another's ground, and then begins inside the longest free stretch. That needs no timeout and no agreement, and it also evens out unequal members. The leader takes part, since it would otherwise have scanned what it was waiting for |
+| A run is taken only if all of it is needed | Members cut differently, so every meeting would have left a run untaken. Half must be needed, or 15% if the scan is dear |
+| A giver keeps runs for 60 s | It keeps them until its merge ends, which it does anyway |
+| A taker drops the runs of a member that it distrusts | A consolidation may have mixed them with others, so it drops all |
 
-Nobody ever waits while it has anything left that it could scan, so the worst case is today's. Transfers are pulled a segment at a time, as for a copy,
-under the job's share of the disk.
+**The first condition was not enough,** as a model-run review found before this was released. Apply buffered only the net change of each step, and members divide the log
+into different steps. If a field went from a to b and back within one of the taker's steps, a giver could read b, and the taker had no record of either. Now each version that a step
+supersedes is buffered too (`store/batch_buffers.cc`). The simulation had missed it, since its members applied one entry at a time.
 
-A giver frees runs as its merge passes them, and holds short builds' runs only in memory. It keeps offering a run only while that is whole, and
-delays no merge for a taker. For whole documents it keeps its own share's runs until every taker has them or 60 s pass, which costs a quarter of the runs' space.
+Three more traps were in no report. One document's entries may fill several runs, so an offer leaves such documents out of its sources. The limit on keys of over
+256 KiB is a sum that each member must see whole, so such runs are not offered. And a later run's position could hide that of a run from a lost history, so
+the older one is checked first.
 
-## What a run carries
-
-- Multikey marks and unindexable documents are entries of the run already, in their own sections.
-- A limit that a document breaks aborts the job through the giver's vote, as today. The taker needs no copy of that error.
-- Each block's checksum is seeded with the segment's id, so the file is checked as it is read, with no new format. A damaged one is lost like a
-  local run, and its sources go back to the taker's own scan.
+Whether a scan is dear is counted, not timed: it reads over four bytes of documents for each byte of its runs. So a text index, whose runs are as large as its
+documents, is not divided.
 
 ## Trusting another member
 
-One member's wrong scan would now reach every copy of the index. So the taker checks both ways, at one of its own snapshots, as
-[the sample](building-from-columns.md#the-sample) does: some entries of the run against their documents, and some of its documents in R against the run.
-A difference counts only if the side buffer has no record for that entry. After one, it takes nothing more from that member, and scans again what it took.
+One member's wrong scan would now reach every copy of the index. So for each run the taker checks two entries against their documents, and eight documents
+against the run. A difference counts only if the side buffer has no record for that entry. That finds a fault which touches much of a run, and not a single wrong
+entry. A giver whose own sample finds its columns wrong says so, and takers that are still scanning drop what they took.
 
 ## Tests
 
-The simulator runs the state machine with members that stop, lag and restart, over a model of documents, side buffers and positions. It asserts that
-every finished index equals its documents, and that every member finishes while all others are silent. Dropping either of the first two conditions must
-make it fail. One real test kills a giver and a taker during a transfer.
+`shares_test` runs the shipped state machine for three and five members that begin late, skip writes, lag, crash, are cut off and are forced. Every index must equal its
+documents. Members that ignore `first` or `last` must make a wrong one, and do so within the first seeds. `shared_scan_test` has two real stores, and one real test kills a giver
+and a taker during a transfer.
 
-## Order of work
+## Measurements
 
-1. Positions in runs and stages, in the checkpoint. It needs a new set version.
-2. The state machine and its simulation.
-3. Offers and transfers.
-4. Shares for whole documents.
+`tools/shared_scans.py` ran five members on three cores of a busy machine. With a million invoices of 1 KB, no column, and disks capped at 10 MiB/s, one build took 171 s
+before and 40 s now. A member read 829 MiB before, which is 83 s at the cap, and now reads 274 and takes 45.
+
+## What stands in the way
+
+- **The merge is not shared,** since it meets the member's own side buffer. A member that is k times slower needs about 0.6 + 0.4 k of the median's time from
+  columns, so it stays within 1.5 only up to k = 2.2.
+- **A member that begins long after the others takes nothing that they made before,** and nothing once they have merged.
+
+Both have one answer, which is not built: a finished index, read at a snapshot, is a single run over all keys whose `first` and `last` are that snapshot's position. Any
+member could take it at any time, and would only have to write it as tables, which is about a fifth of a build's work.
+
+Column scans are not divided among members that keep pace. It would save each about a third of its processor time, but 50 million entries are 0.7 GB in and out for each member
+within a few seconds, beside the log.

@@ -82,13 +82,19 @@ store::Totals NetChanges::AddWrite(const store::CollectionView& collection,
 
 // Keeps what the indexes need of the version that `next` replaces.
 void NetChanges::Supersede(store::DocumentChange& change, const effect::Write& next) {
-  if (next.keeps_keys) return;
+  if (store::Batch::DefinitionNamesAllKeys(*change.collection) ||
+      change.collection->layout().Defers(change.id_key)) {
+    if (next.keeps_keys) return;
+  } else if (!change.overlay.empty()) {
+    Fold(change);  // Only the whole version tells its key.
+  }
   if (std::exchange(change.keeps_keys, false)) {
     // The stored document has the same keys.
     change.document = bson::View();
     change.old_fields = next.old_fields;
     return;
   }
+  change.vanished |= !change.document;
   if (!change.document) return;
   if (change.document->empty() && next.old_fields) change.document = next.old_fields;
   if (change.document->empty() && !change.collection->layout().Defers(change.id_key)) Fold(change);

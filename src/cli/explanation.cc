@@ -78,6 +78,18 @@ double Median(std::vector<Effort>& efforts, const std::function<double(Effort&)>
   return values[(values.size() - 1) / 2];
 }
 
+// A line, unless it scanned alone.
+std::string SharedText(const client::MemberJobs& member, int64_t id) {
+  Figures shared;
+  AddUp(shared, bson::Optional(member.Find(id), "shared", bson::ToDocument).value_or(bson::View()));
+  if (shared["docsTaken"] + shared["bytesTaken"] + shared["bytesGiven"] == 0) return "";
+  return fmt::format(
+      "{} took the entries of {:.0f} documents from other members, in {:.2f} MiB, and gave {:.2f} "
+      "MiB.\n",
+      member.server.address, shared["docsTaken"], shared["bytesTaken"] / kMiB,
+      shared["bytesGiven"] / kMiB);
+}
+
 }  // namespace
 
 std::string WhyLast(const client::SetJobs& members, int64_t id) {
@@ -122,13 +134,14 @@ std::string TimeTable(const client::SetJobs& members, int64_t id) {
   }
   rows[0].insert(rows[0].end(), {"CORE-SECONDS", "MiB READ", "MiB WRITTEN"});
   const auto shown = [](double number) { return fmt::format("{:.2f}", number); };
-  std::string silent;
+  std::string shared, silent;
   for (const client::MemberJobs& member : members) {
     std::vector<Phase> phases = PhasesOf(member.Find(id));
     if (phases.empty()) {
       const std::string why = member.error.empty() ? "it did not run the job" : member.error;
       silent += fmt::format("{} has no figures: {}\n", member.server.address, Printable(why));
     }
+    shared += SharedText(member, id);
     for (Phase& phase : phases) {
       Figures& figures = phase.figures;
       if (figures["seconds"] < kLeastShownSeconds && &phase != &phases.back()) continue;
@@ -139,7 +152,7 @@ std::string TimeTable(const client::SetJobs& members, int64_t id) {
                              shown(figures["bytesWritten"] / kMiB)});
     }
   }
-  return Table(rows) + silent;
+  return Table(rows) + shared + silent;
 }
 
 }  // namespace underway::cli

@@ -33,6 +33,7 @@
 #include "job/plan.h"
 #include "job/saver.h"
 #include "job/scan.h"
+#include "job/sharing/shared_scan.h"
 #include "job/stages.h"
 
 namespace underway::job {
@@ -78,6 +79,13 @@ class Builder {
   bool MayHoldRuns() const;
   bool MayPipeline() const;
   void Scan();
+  void ScanOrTake(RangeSet& reach);
+  void ShareRound(const RangeSet& left, const RangeSet& reach);
+  size_t Takers() const;
+  void CollectRuns();
+  Grounding CheckTaken();
+  bool MayEndScan();
+  void ForgetRuns();
   bool Outpaced() const;
   void PinIfOutpaced();
   RangeSet ScanReach();
@@ -140,6 +148,8 @@ class Builder {
   uint64_t outpaced_at_ = 0;
   std::shared_ptr<const store::Snapshot> pinned_;
   std::shared_ptr<const store::Snapshot> referenced_;  // Where the merge fetches documents.
+  std::optional<SharedScan> shared_;
+  bool cut_for_takers_ = false;
 
   // Derived from `state_` and the store.
   std::vector<store::Target> targets_;  // By slot. Without a prefix if it was dropped.

@@ -32,10 +32,12 @@ void Builder::Save(const Edit& edit) {
     const runtime::Task task(store_.scheduler(), runtime::Priority::kJob, env_.TaskOptions());
     if (state_.runs.WriteOut(files_)) pass_.reset();  // Its readers hold them too.
   }
+  if (shared_) shared_->KeepOnly(state_.runs.runs);
   std::string encoded = Record(edit);
   saver_.Wait();  // So that the last checkpoint's file is among the unnamed.
   if (!edit) flushed_mark_ = mark_;
   std::vector<std::string> unnamed = state_.runs.Unnamed(files_);
+  if (shared_) shared_->Spare(unnamed);
   // The round after a first barrier that began so late may also read the memtables.
   const bool first = std::exchange(unflushed_, false);
   if (std::exchange(needs_barrier_, first) || edit || state_.phase == Phase::kDrain) {

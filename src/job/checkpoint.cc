@@ -39,10 +39,12 @@ void Fields(Is<Tally> auto& t, auto visit) {
   visit(t.documents, t.scanned, t.entries, t.merged, t.side_records, t.drained, t.redone, t.resumes,
         t.buffered, t.rewritten, t.rewrite_scale);
 }
+void Fields(Is<Taken> auto& t, auto visit) { visit(t.last, t.history, t.lineage, t.givers); }
 void Fields(Is<Head> auto& h, auto visit) { visit(h.job, h.targets); }
 void Fields(Is<Checkpoint> auto& c, auto visit) {
   visit(c.job, c.targets, c.phase, c.scan_left, c.merge_left, c.drain_left, c.runs, c.tally,
-        c.serial, c.whole_documents, c.references, c.witness, c.unproven, c.slice_end);
+        c.serial, c.whole_documents, c.references, c.witness, c.unproven, c.slice_end,
+        c.buffered_from, c.taken, c.distrusted);
 }
 void Fields(Is<VerdictCheckpoint> auto& c, auto visit) {
   visit(c.index, c.target, c.left, c.checked, c.documents);
@@ -54,6 +56,7 @@ void Fields(Is<ComparisonCheckpoint> auto& c, auto visit) {
 
 struct Encoder {
   void Put(Number auto number) { PutVarint(out, static_cast<uint64_t>(number)); }
+  void Put(Position position) { Put(position.number()); }
   void Put(const std::string& bytes) { PutBytes(out, bytes); }
   void Put(const RangeSet& set) { Put(set.ranges()); }
   template <class T>
@@ -82,6 +85,7 @@ struct Decoder {
   void Get(T& number) {
     number = static_cast<T>(in.Varint());
   }
+  void Get(Position& position) { position = Position(in.Varint()); }
   void Get(std::string& bytes) { bytes = in.Bytes(); }
   void Get(RangeSet& set) {
     std::vector<Range> ranges;
@@ -162,6 +166,7 @@ std::string Encode(const Checkpoint& checkpoint) {
 }
 std::string Encode(const VerdictCheckpoint& checkpoint) { return EncodeRecord(checkpoint); }
 std::string Encode(const ComparisonCheckpoint& checkpoint) { return EncodeRecord(checkpoint); }
+std::string Encode(const Run& run) { return EncodeRecord(run); }
 
 std::optional<Checkpoint> DecodeCheckpoint(const std::optional<std::string>& record) {
   return DecodeRecord<Checkpoint>(record);
@@ -178,6 +183,8 @@ std::optional<VerdictCheckpoint> DecodeVerdictCheckpoint(const std::optional<std
 std::optional<ComparisonCheckpoint> DecodeComparison(const std::optional<std::string>& record) {
   return DecodeRecord<ComparisonCheckpoint>(record);
 }
+
+std::optional<Run> DecodeRun(std::string_view bytes) { return DecodeRecord<Run>(bytes); }
 
 SegmentFiles FilesOf(store::Store& store, std::string_view record, bool compress) {
   return {store.files(), Hex(record), compress};

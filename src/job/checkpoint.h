@@ -18,6 +18,7 @@
 #include "catalog/catalog.h"
 #include "job/progress.h"
 #include "job/runs.h"
+#include "job/sharing/taken.h"
 #include "store/files/witness.h"
 #include "store/store.h"
 
@@ -41,6 +42,10 @@ struct Checkpoint {
   bool unproven = false;
   // In a migration by slices, the end of the one at hand, as a key of `merge_left`.
   std::optional<std::string> slice_end;
+  // For a shared scan. Every write after `buffered_from` is buffered, unless that is 0.
+  Position buffered_from;
+  Taken taken;
+  std::vector<MemberId> distrusted;
 
   // Whether a later generation of the side buffers is being merged into tables.
   bool CatchesUp() const { return phase == Phase::kDrain && !merge_left.empty(); }
@@ -93,12 +98,14 @@ std::string RecordKey(RecordKind kind, uint64_t id);
 std::string Encode(const Checkpoint& checkpoint);
 std::string Encode(const VerdictCheckpoint& checkpoint);
 std::string Encode(const ComparisonCheckpoint& checkpoint);
+std::string Encode(const Run& run);
 // Empty if there is no record, or it is damaged or of an unknown version.
 std::optional<Checkpoint> DecodeCheckpoint(const std::optional<std::string>& record);
 // Likewise, and cheaply, a checkpoint's targets alone.
 std::vector<store::Prefix> DecodeTargets(std::string_view record);
 std::optional<VerdictCheckpoint> DecodeVerdictCheckpoint(const std::optional<std::string>& record);
 std::optional<ComparisonCheckpoint> DecodeComparison(const std::optional<std::string>& record);
+std::optional<Run> DecodeRun(std::string_view bytes);
 
 // The files of the job that has this record.
 SegmentFiles FilesOf(store::Store& store, std::string_view record, bool compress = false);

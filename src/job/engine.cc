@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "apply/applier.h"
+#include "base/coding.h"
 #include "base/logging.h"
 #include "base/pool.h"
 #include "bson/fields.h"
@@ -19,6 +20,7 @@
 #include "job/migration/step_aside.h"
 #include "job/offenders.h"
 #include "job/runner.h"
+#include "job/sharing/exchange.h"
 #include "replica/replica.h"
 #include "write/mark_sharing.h"
 #include "write/writer.h"
@@ -39,6 +41,30 @@ int64_t NowMillis() {
 bool WaitsForSpace(const LocalState& state) {
   return state.note.starts_with("waiting for disk space") ||
          state.note.starts_with("waiting for other jobs to end, since they need the disk space");
+}
+
+Peers PeersOf(replica::Replica& replica) {
+  return {.self = replica.status().self,
+          .may_share = [&replica] { return replica.AllMembersRead(kSetVersion9); },
+          .voters =
+              [&replica] {
+                std::vector<MemberId> voters;
+                for (const replica::MemberStatus& member : replica.status().members) {
+                  if (member.voter) voters.push_back(member.id);
+                }
+                return voters;
+              },
+          .lineage =
+              [&replica] {
+                const replica::Status status = replica.status();
+                return Checksum(status.set_id, status.force_id);
+              },
+          .ask = std::bind_front(&replica::Replica::AskForRuns, &replica)};
+}
+
+Options WithExchange(Options options, Exchange& exchange) {
+  options.exchange = &exchange;
+  return options;
 }
 
 // Shared with callbacks, which may outlive the engine.
@@ -79,7 +105,8 @@ class Engine::Parts {
         writer_(writer),
         self_(replica.status().self),
         aside_(store, options.is_copied, applier.pins()),
-        runner_(store, options,
+        exchange_(PeersOf(replica)),
+        runner_(store, WithExchange(options, exchange_),
                 {.turns =
                      [this](const catalog::Catalog& catalog, const catalog::Collection& c) {
                        return coordinator::TurnsOf(catalog, c, self_);
@@ -101,6 +128,7 @@ class Engine::Parts {
       inbox_->Wake();
     });
     replica.OnNote([this](const MemberId& from, std::string_view note) { Receive(from, note); });
+    replica.OnRunRequest([this](std::string_view request) { return exchange_.Answer(request); });
   }
 
   ~Parts() {
@@ -135,10 +163,7 @@ class Engine::Parts {
   }
 
   std::vector<bson::Document> List(bool all) {
-    std::vector<MemberId> voters;
-    for (const replica::MemberStatus& member : replica_.status().members) {
-      if (member.voter) voters.push_back(member.id);
-    }
+    const std::vector<MemberId> voters = exchange_.peers().voters();
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     const bool few_enforcers = replica_.WritableTerm() != 0 &&
                                2 * Enforcers(snapshot->catalog(), 0).size() <= voters.size();
@@ -509,6 +534,7 @@ class Engine::Parts {
   OpenBuilds open_builds_;
   std::atomic<bool> copying_ = false;
   StepAside aside_;
+  Exchange exchange_;
   Runner runner_;
   std::mutex lifecycle_;
   std::thread driver_;

@@ -8,6 +8,8 @@
 
 namespace underway::job {
 
+class Exchange;
+
 struct Options {
   // For sorting and merging, shared by all of this member's jobs.
   uint64_t memory_bytes = uint64_t{512} << 20;
@@ -28,6 +30,8 @@ struct Options {
   std::function<void()> make_room = [] {};
   // Whether a backup or another member is copying the store, and so keeps its tables.
   std::function<bool()> is_copied = [] { return false; };
+  // With none, each build scans alone. It must outlive the jobs.
+  Exchange* exchange = nullptr;
   // A smaller migration is merged and drained in one slice. See store::Slice.
   int64_t least_sliced_bytes = 256 << 20;
   // A migration's scan is pipelined (scan.h) only on a limited disk, unless this is set. It gains

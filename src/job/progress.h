@@ -94,6 +94,7 @@ class Progress {
   void Add(uint64_t Tally::* count, uint64_t amount);
   // Takes the store's count of side records, which starts again whenever it is opened.
   void Buffered(uint64_t since_opened);
+  void CountShared(const SharedWork& more);
   void Checkpointed();
   // For an end that no count shows.
   void Reach(double percent);

@@ -48,6 +48,10 @@ struct RoundLimits {
   size_t most_workers = std::numeric_limits<size_t>::max();
   uint64_t write_bytes = std::numeric_limits<uint64_t>::max();
   double length = 1;  // Of the checkpoint interval.
+  // If set, it gives the ranges in place of the round's own list.
+  std::function<std::optional<Range>()> next;
+  // If set, it says whether the round's work is no longer needed.
+  std::function<bool()> superseded;
 };
 
 class Round {
@@ -118,7 +122,7 @@ class Round {
  private:
   const Environment& env_;
   const std::vector<Range> pieces_;
-  const uint64_t write_limit_;
+  const RoundLimits limits_;
   size_t workers_;
   MemoryPool::Lease lease_;
   const uint64_t bytes_;  // For the workers.

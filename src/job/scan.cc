@@ -7,6 +7,7 @@
 
 #include "job/row_buffer.h"
 #include "job/sample.h"
+#include "job/sharing/shared_scan.h"
 
 namespace underway::job {
 namespace {
@@ -70,6 +71,12 @@ size_t MostWorkers(const Environment& env, const DiskSpeed& speed) {
 // What the workers of one round read, opened when one first wants it.
 class Documents {
  public:
+  struct Opened {
+    std::shared_ptr<const store::Snapshot> snapshot;  // Null for the table files alone.
+    Position position;                                // It shows no older state.
+    std::unique_ptr<store::DocumentSource> source;
+  };
+
   Documents(store::Store& store, const ScanSource& source)
       : store_(store),
         source_(source),
@@ -83,14 +90,29 @@ class Documents {
     return FindCollection(*snapshot_, source_.collection);
   }
 
-  const store::DocumentSource& Get() {
+  std::shared_ptr<const Opened> Get() {
     const store::CollectionView& collection = Collection();
     const std::lock_guard lock(mutex_);
-    if (source_.released && !released_) released_ = source_.released(paths_);
-    if (released_) return *released_;
-    if (!source_.flushed()) return current_ ? *current_ : current_.emplace(collection, paths_);
-    if (!flushed_) flushed_.emplace(store_, collection.layout().live.documents().prefix, paths_);
-    return *flushed_;
+    const Position floor = source_.shared != nullptr ? source_.shared->floor() : 0;
+    const Position in_tables = store_.DurablePosition();
+    const bool tables_serve = source_.flushed() && in_tables >= floor;
+    if (opened_ && opened_->position >= floor && !(opened_->snapshot && tables_serve)) {
+      return opened_;
+    }
+    Opened opened;
+    if (source_.released) {
+      opened.source = source_.released(paths_);
+    } else if (tables_serve) {
+      opened.position = in_tables;
+      opened.source = std::make_unique<store::DocumentSource>(
+          store_, collection.layout().live.documents().prefix, paths_);
+    } else {
+      opened.snapshot = snapshot_->position() >= floor ? snapshot_ : source_.snapshot();
+      opened.position = opened.snapshot->position();
+      opened.source = std::make_unique<store::DocumentSource>(
+          FindCollection(*opened.snapshot, source_.collection), paths_);
+    }
+    return opened_ = std::make_shared<Opened>(std::move(opened));
   }
 
  private:
@@ -99,8 +121,7 @@ class Documents {
   const column::Paths paths_;
   std::mutex mutex_;
   std::shared_ptr<const store::Snapshot> snapshot_;
-  std::optional<store::DocumentSource> current_, flushed_;
-  std::unique_ptr<store::DocumentSource> released_;
+  std::shared_ptr<const Opened> opened_;
 };
 
 // What the workers of one round share.
@@ -173,17 +194,25 @@ class Scanner {
   // One document's entries may fill many runs. It is among the sources of each.
   void Release() {
     run_.sources.Add({std::exchange(from_, scan_->key()), Successor(scan_->key())});
+    const Range document{from_, Successor(from_)};
+    split_.Add(document);
     Spill();
+    split_.Add(document);
     holds_rest_ = true;
   }
 
  private:
   // False if the round ended first.
   bool Scan(const Range& piece) {
+    // Both buffers rely on the order of the documents.
+    if (!run_.sources.empty() && piece.begin < run_.sources.ranges().back().end) Spill();
     from_ = piece.begin;
     std::string end = piece.end;
+    scan_.reset();
+    opened_ = shared_.documents.Get();
+    first_ = std::min(first_, opened_->position);
     store::DocumentScan& scan =
-        scan_.emplace(shared_.documents.Get(), store::KeyRange{piece.begin, piece.end});
+        scan_.emplace(*opened_->source, store::KeyRange{piece.begin, piece.end});
     for (; scan.Valid(); scan.Next()) {
       if (!Take(scan)) {
         end = Successor(scan.key());
@@ -215,7 +244,9 @@ class Scanner {
       return stride_.StepShort(rows);
     }
     sample_.Visit(scan);
-    const size_t bytes = std::max(maker_.Make(scan, *this), kLeastDocumentBytes);
+    const size_t looked_at = maker_.Make(scan, *this);
+    document_bytes_ += scan.from_table() ? scan.document().bytes().size() : looked_at;
+    const size_t bytes = std::max(looked_at, kLeastDocumentBytes);
     ++run_.documents;
     bytes_ += bytes;
     return stride_.Step(bytes);
@@ -263,6 +294,11 @@ class Scanner {
     rows_ ? rows_->Drain(add) : buffer_.Drain(add);
     if (writer) finish();
     shared_.holdable_bytes += most_bytes - static_cast<int64_t>(run_.held_bytes());
+    if (shared_.source.shared != nullptr && !run_.sources.empty()) {
+      shared_.source.shared->Scanned(run_, split_, first_, std::exchange(document_bytes_, 0));
+      first_ = opened_->position;
+    }
+    split_ = {};
     round_.Finish(run_.sources, [&] {
       if (!run_.segments.empty()) shared_.made.push_back(std::move(run_));
     });
@@ -285,9 +321,13 @@ class Scanner {
   std::optional<RowBuffer> rows_;
   Run run_;                         // What the buffers will become.
   std::string from_;                // Of this piece, the first key that is not among its sources.
+  RangeSet split_;                  // Those of its sources that have entries in other runs too.
+  Position first_ = kMaxPosition;   // It has read no older state.
+  uint64_t document_bytes_ = 0;     // Of the whole documents that it has read.
   std::vector<uint32_t> multikey_;  // By slot: the multikey entries in `buffer_`.
   EntryMaker maker_;
   Sample sample_;
+  std::shared_ptr<const Documents::Opened> opened_;
   std::optional<store::DocumentScan> scan_;
 };
 
@@ -335,16 +375,16 @@ const store::CollectionView& FindCollection(const store::Snapshot& snapshot,
 }
 
 std::vector<std::string> PlanScan(const Environment& env, const store::CollectionView& collection,
-                                  RangeSet& left) {
+                                  RangeSet& left, size_t members) {
   // Whatever appears past the last key is written while the job buffers, so the scan can end.
   left.Remove({EndOfDocuments(collection), AllKeys().end});
-  const auto threads = static_cast<int64_t>(env.Threads());
+  const auto threads = static_cast<int64_t>(env.Threads() * std::max<size_t>(members, 1));
   // After mass deletes, what is stored is far more than the documents.
   const auto stored = static_cast<int64_t>(
       collection.snapshot().StoredBytes(collection.layout().live.documents().prefix));
   int64_t parts =
       std::min(std::max(collection.bytes(), stored) / kLeastPieceBytes, kPiecesPerThread * threads);
-  if (!env.migration) {
+  if (!env.migration && members <= 1) {
     parts = std::min(parts, std::max(collection.count() / kLeastPieceDocuments, 2 * threads));
   }
   if (left.empty() || parts <= 1) return {};
@@ -369,13 +409,18 @@ void ScanRound(const Environment& env, const ScanSource& source, const SegmentFi
     wanted_bytes = static_cast<uint64_t>(
         std::clamp<double>(bytes, static_cast<double>(wanted_bytes), kMostWorkerBytes));
   }
-  Round round(env, unread.CutAt(cuts),
-              {.least_worker_bytes = std::min(kLeastWorkerBytes, env.options.memory_bytes / 4),
-               .most_worker_bytes = wanted_bytes * (source.hold ? 2 * kWantedRuns : sets),
-               .held_bytes = HeldBytes(runs.runs),
-               .most_workers = workers,
-               .write_bytes = env.WritableBytes(),
-               .length = source.pipelined ? kPipelinedLength : 1});
+  RoundLimits limits{
+      .least_worker_bytes = std::min(kLeastWorkerBytes, env.options.memory_bytes / 4),
+      .most_worker_bytes = wanted_bytes * (source.hold ? 2 * kWantedRuns : sets),
+      .held_bytes = HeldBytes(runs.runs),
+      .most_workers = workers,
+      .write_bytes = env.WritableBytes(),
+      .length = source.pipelined ? kPipelinedLength : 1};
+  if (source.shared != nullptr) {
+    limits.next = [&] { return source.shared->NextPiece(); };
+    limits.superseded = [&] { return source.shared->finished(); };
+  }
+  Round round(env, unread.CutAt(cuts), limits);
   const bool hold = source.hold && round.worker_bytes() >= 2 * kLeastWorkerBytes;
   // If the scan does not end in this round, what it holds must be written in time.
   const double writable_bytes = env.store.scheduler().disk_rate(runtime::kWrite) *

@@ -29,6 +29,8 @@ struct Unwritten {
   ScanBuffers buffers;
 };
 
+class SharedScan;
+
 struct ScanSource {
   // Asked once for each round. A job passes the store's current one, so it pins none for long.
   std::function<std::shared_ptr<const store::Snapshot>()> snapshot;
@@ -47,6 +49,8 @@ struct ScanSource {
   bool references = false;
   // If set, it gives the documents in place of the live copy.
   std::function<std::unique_ptr<store::DocumentSource>(const column::Paths&)> released;
+  // If set, it chooses the pieces, and gets each run.
+  SharedScan* shared = nullptr;
 };
 
 // Above every document key and entry key.
@@ -56,9 +60,10 @@ inline Range AllKeys() { return {"", std::string(8, '\xff')}; }
 const store::CollectionView& FindCollection(const store::Snapshot& snapshot,
                                             catalog::CollectionId id);
 
-// Takes out of `left` the keys past the collection's last, and returns where to cut the rest.
+// Takes out of `left` the keys past the collection's last, and returns where to cut the rest, for
+// so many members to divide.
 std::vector<std::string> PlanScan(const Environment& env, const store::CollectionView& collection,
-                                  RangeSet& left);
+                                  RangeSet& left, size_t members = 1);
 
 // One round. Takes what it scanned out of `left`, and adds to `runs`; if it throws, it does
 // neither, and no buffers may be used again. After WrongColumns, neither may `runs`.

@@ -55,6 +55,8 @@ void Timesheet::AddTo(bson::Builder& out) const {
     out.Add("waiting_for_others", phase.waiting_for_others.count()).Close().Close();
   }
   out.Close();
+  out.Open("shared").Add("docsTaken", shared.documents_taken);
+  out.Add("bytesTaken", shared.bytes_taken).Add("bytesGiven", shared.bytes_given).Close();
 }
 
 void Timesheet::Encode(std::string& out) const {
@@ -63,6 +65,7 @@ void Timesheet::Encode(std::string& out) const {
                     [&](Seconds time) { PutVarint(out, std::llround(time.count() * 1000)); });
     for (const uint64_t bytes : phase.work.bytes) PutVarint(out, bytes);
   }
+  PutFixed(out, shared);
 }
 
 Timesheet Timesheet::Decode(Reader& in) {
@@ -72,6 +75,7 @@ Timesheet Timesheet::Decode(Reader& in) {
         phase, [&](Seconds& time) { time = Seconds(static_cast<double>(in.Varint()) / 1000); });
     for (uint64_t& bytes : phase.work.bytes) bytes = in.Varint();
   }
+  sheet.shared = in.Fixed<SharedWork>();
   return sheet;
 }
 
@@ -84,6 +88,12 @@ void Stopwatch::Switch(const Meters& now, Phase phase, Occupation occupation) {
   last_ = now;
   phase_ = phase;
   occupation_ = occupation;
+}
+
+void Stopwatch::Add(const SharedWork& more) {
+  sheet_.shared.documents_taken += more.documents_taken;
+  sheet_.shared.bytes_taken += more.bytes_taken;
+  sheet_.shared.bytes_given += more.bytes_given;
 }
 
 void Stopwatch::BookWork(const Meters& now, PhaseTime& phase) {

@@ -43,13 +43,21 @@ struct PhaseTime {
   Seconds disk_limit{};
 };
 
+// What the scan has exchanged with other members.
+struct SharedWork {
+  uint64_t documents_taken = 0;
+  uint64_t bytes_taken = 0;
+  uint64_t bytes_given = 0;
+};
+
 struct Timesheet {
-  // As the array `phases` of docs/jobs.md.
+  // As the fields `phases` and `shared` of docs/jobs.md.
   void AddTo(bson::Builder& out) const;
   void Encode(std::string& out) const;
   static Timesheet Decode(Reader& in);
 
   std::array<PhaseTime, kPhaseNames.size()> phases;
+  SharedWork shared;
 };
 
 // Running totals, but for the rates.
@@ -67,6 +75,8 @@ class Stopwatch {
 
   // Books the time since the last call to what that call named.
   void Switch(const Meters& now, Phase phase, Occupation occupation);
+
+  void Add(const SharedWork& more);
 
   const Timesheet& sheet() const { return sheet_; }
   Occupation occupation() const { return occupation_; }

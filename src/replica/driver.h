@@ -107,7 +107,8 @@ class Driver {
   TimeRequests times_;
   Retention retention_;
   HistoryReader history_reader_{resources_, handshake_, tracker_};
-  Questions questions_{handshake_, transport_, tracker_};
+  Questions questions_{Lane::kQuestions, handshake_, transport_, tracker_, threads_};
+  Questions run_requests_{Lane::kRuns, handshake_, transport_, tracker_, threads_};
   std::mutex on_note_mutex_;
   std::vector<std::function<void(const MemberId&, std::string_view)>> on_note_;
   HandoverNotice notice_;

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kPatience = 2s;
 constexpr auto kIdleLimit = 60s;
+constexpr auto kCancelCheck = 5ms;
 constexpr auto kShunFor = 1s;  // A member whose connection has failed.
 
 // Every message ends with its checksum. An answer begins with whether there is one.
@@ -33,9 +34,10 @@ std::string Checked(std::string message) {
 
 }  // namespace
 
-Questions::Questions(const Handshake& handshake, Transport& transport, const StatusTracker& tracker)
-    : handshake_(handshake), tracker_(tracker) {
-  transport.OnQuestions([this](const Channel& channel) { Serve(channel); });
+Questions::Questions(Lane lane, const Handshake& handshake, Transport& transport,
+                     const StatusTracker& tracker, TaskThreads& threads)
+    : lane_(lane), handshake_(handshake), tracker_(tracker), threads_(threads) {
+  transport.OnQuestions(lane, [this](const Channel& channel) { Serve(channel); });
 }
 
 void Questions::SetAnswerer(Answerer answerer) {
@@ -71,6 +73,38 @@ std::optional<std::string> Questions::Ask(std::string_view question) {
   return std::nullopt;
 }
 
+// Another thread asks, since a member that hangs would hold the caller for seconds.
+std::optional<std::string> Questions::AskInTurn(const MemberId& member, std::string question,
+                                                const std::function<bool()>& cancelled) {
+  const auto in_reach = [&](const MemberStatus& each) {
+    return each.id == member && each.reachable;
+  };
+  if (std::ranges::none_of(tracker_.status().members, in_reach)) return std::nullopt;
+  std::unique_lock lock(mutex_);
+  const auto await = [&](const auto& condition) {
+    while (!turn_ended_.wait_for(lock, kCancelCheck, condition)) {
+      if (cancelled()) return false;
+    }
+    return true;
+  };
+  if (!await([&] { return !in_turn_.contains(member); })) return std::nullopt;
+  struct Outcome {
+    bool known = false;
+    std::optional<std::string> answer;
+  };
+  const auto outcome = std::make_shared<Outcome>();
+  const auto ask = [this, member, outcome, question = std::move(question)] {
+    std::optional<std::string> answer = AskOne(member, question);
+    const std::lock_guard ending(mutex_);
+    *outcome = {true, std::move(answer)};
+    in_turn_.erase(member);
+    turn_ended_.notify_all();
+  };
+  if (!threads_.Spawn("ask", ask)) return std::nullopt;
+  in_turn_.insert(member);
+  return await([&] { return outcome->known; }) ? std::move(outcome->answer) : std::nullopt;
+}
+
 std::optional<std::string> Questions::AskOne(const MemberId& member, std::string_view question) {
   std::unique_lock lock(mutex_);
   Source& source = sources_[member];
@@ -84,7 +118,7 @@ std::optional<std::string> Questions::AskOne(const MemberId& member, std::string
   lock.unlock();
   std::string answer;
   try {
-    if (!was_idle) channel = handshake_.Dial(member, Lane::kQuestions);
+    if (!was_idle) channel = handshake_.Dial(member, lane_);
     Send(channel, std::string(question));
     answer = Checked(ReadLongMessage(*channel.socket, kPatience));
   } catch (const Error& error) {

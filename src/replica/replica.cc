@@ -40,6 +40,10 @@ void Replica::OnQuestion(Answerer answerer) {
   driver_->questions_.SetAnswerer(std::move(answerer));
 }
 
+void Replica::OnRunRequest(Answerer answerer) {
+  driver_->run_requests_.SetAnswerer(std::move(answerer));
+}
+
 const Options& Replica::options() const { return driver_->options_; }
 
 void Replica::Start() { driver_->Start(); }
@@ -147,6 +151,11 @@ Position Replica::PositionAt(uint64_t cluster_time) const {
 
 std::optional<std::string> Replica::Ask(std::string_view question) {
   return driver_->questions_.Ask(question);
+}
+
+std::optional<std::string> Replica::AskForRuns(const MemberId& member, std::string request,
+                                               const std::function<bool()>& cancelled) {
+  return driver_->run_requests_.AskInTurn(member, std::move(request), cancelled);
 }
 
 void Replica::SendToLeader(std::string note) {

@@ -55,6 +55,8 @@ class Replica {
   void OnNote(std::function<void(const MemberId& from, std::string_view note)> handler);
   // Before Start. It answers another member's Ask, may block, and must outlast Stop.
   void OnQuestion(Answerer answerer);
+  // The same for AskForRuns.
+  void OnRunRequest(Answerer answerer);
 
   const Options& options() const;
 
@@ -133,6 +135,10 @@ class Replica {
   void SendToLeader(std::string note);
   // The answer of any other member that has one. It blocks, for seconds if a member hangs.
   std::optional<std::string> Ask(std::string_view question);
+  // That member's answer, if it has one, on a connection for bulk. From set version 9. It blocks,
+  // but not for long once `cancelled` says so.
+  std::optional<std::string> AskForRuns(const MemberId& member, std::string request,
+                                        const std::function<bool()>& cancelled);
 
   Status status() const;
   // While set, a follower tells drivers and the other members that it is recovering.

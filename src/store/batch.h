@@ -46,6 +46,7 @@ struct DocumentChange {
   // The overlay changes none of those fields. `document` then has only _id, and the cluster field
   // if `old_fields` are given, which are the same.
   bool keeps_keys = false;
+  bool vanished = false;  // The same step deleted it, and wrote it again.
 };
 
 class Batch {
@@ -63,6 +64,7 @@ class Batch {
   // Reads the document that the change finds, and makes the change one from that to a whole
   // document. The change then borrows the other two. It must not be deferred.
   static void Fold(DocumentChange& change, Record& stored, std::string& whole);
+  static bool DefinitionNamesAllKeys(const CollectionView& collection);
   // An empty value deletes.
   void SetSessionRecord(std::string_view key, std::string_view value);
   // A piece of an entry that is not whole yet. No value deletes.
@@ -98,7 +100,6 @@ class Batch {
 
   static const Schema& SchemaOf(const Snapshot& snapshot) { return *snapshot.schema_; }
 
-  static bool DefinitionNamesAllKeys(const CollectionView& collection);
   bool Defer(const DocumentChange& change);
   // If so, it leaves the document's key in `new_`.
   bool MayStoreOverlay(const DocumentChange& change);
@@ -107,6 +108,7 @@ class Batch {
   void ReadOld(const DocumentChange& change);
   bool Diff(const CollectionView& collection, const BoundTarget& bound, bool moved);
   void MarkSuperseded(const DocumentChange& change);
+  void BufferSuperseded(const DocumentChange& change, const BoundTarget& bound);
   void Mark(const BoundTarget& bound, uint32_t bits);
   void MarkUnfed(const DocumentChange& change, bool deferred);
   // See CollectionSchema::kept_marks.
@@ -139,6 +141,7 @@ class Batch {
   Record stored_;
   Version old_;
   Version new_;
+  Version superseded_;
   index::Keys marking_;
 };
 

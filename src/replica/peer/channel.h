@@ -16,6 +16,7 @@ enum class Lane : uint8_t {
   kEntries = 1,    // Log entries. From the dialler only.
   kCopy = 2,       // A store, from the member that is dialled.
   kQuestions = 3,  // About the store of the member that is dialled.
+  kRuns = 4,       // Likewise, about its builds' runs. From set version 9.
 };
 
 inline constexpr size_t kLengthBytes = sizeof(uint32_t);

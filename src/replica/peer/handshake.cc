@@ -116,8 +116,7 @@ int Handshake::Agree(const Greeting& theirs) const {
   if (theirs.keyed == options_.shared_key.empty()) {
     Fail(Code::kAuthenticationFailed, "only one of {} and this member has a key file", theirs.from);
   }
-  if (theirs.lane > Lane::kQuestions)
-    Fail(Code::kProtocolError, "{} asks for a new lane", theirs.from);
+  if (theirs.lane > Lane::kRuns) Fail(Code::kProtocolError, "{} asks for a new lane", theirs.from);
   return protocol;
 }
 

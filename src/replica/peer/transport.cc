@@ -118,7 +118,10 @@ void Transport::Adopt(int fd) {
       return;
     }
     if (channel.lane == Lane::kCopy) return listener_.copy_requested(std::move(channel));
-    if (channel.lane == Lane::kQuestions) return questions_asked_(std::move(channel));
+    if (channel.lane > Lane::kCopy) {
+      const auto serve = questions_asked_.find(channel.lane);
+      return serve != questions_asked_.end() ? serve->second(std::move(channel)) : void();
+    }
     Arrive({std::move(channel), false});
   };
   if (threads_.Spawn("accept", accept, kMaxAcceptingThreads)) return;

@@ -40,7 +40,9 @@ class Transport {
   Transport(const Handshake& handshake, TaskThreads& threads, Listener listener);
 
   // Before the first Adopt. It runs as Listener::copy_requested does.
-  void OnQuestions(std::function<void(Channel)> serve) { questions_asked_ = std::move(serve); }
+  void OnQuestions(Lane lane, std::function<void(Channel)> serve) {
+    questions_asked_[lane] = std::move(serve);
+  }
 
   // Queues the message, of about `bytes`, that `encode` appends to its argument. Behind a backlog,
   // `encode` is kept until the message's turn comes.
@@ -127,7 +129,7 @@ class Transport {
   const Handshake& handshake_;
   TaskThreads& threads_;
   const Listener listener_;
-  std::function<void(Channel)> questions_asked_ = [](const Channel&) {};
+  std::map<Lane, std::function<void(Channel)>> questions_asked_;
   runtime::EventLoop loop_;
   std::map<Key, Link> inbound_;
   std::map<Key, Link> outbound_;

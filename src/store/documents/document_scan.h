@@ -72,6 +72,7 @@ class DocumentScan {
   }
   // Where columns hold the document. Null if it is read whole, or an overlay changes the paths.
   const column::Group* group() const { return folds_ ? nullptr : input_->group(); }
+  bool from_table() const { return input_->group() == nullptr; }
   uint32_t row() const { return input_->row(); }
   // From row() on, this many of the group's rows come next, but for those that are deleted.
   uint32_t rows_in_turn() const { return std::max(clear_end_, row() + 1) - row(); }

@@ -7,7 +7,7 @@
 // With "stop TEXT", reads of the log's kind, by pread, do not return.
 // With "thin TEXT", one writeback of a table finds no space, and its bytes are lost. That fault
 // removes the file that names it. With "late TEXT", their direct reads do not end, and
-// with "deny TEXT" they fail.
+// with "deny TEXT" they fail. Each line of the file is one such rule.
 // With SHORT_OF_MEMORY set, the machine seems to have no room to cache files.
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -33,12 +33,15 @@ static int Fails(const char* kind, int fd, int error) {
   const ssize_t size = read(control, rule, sizeof rule - 1);
   close(control);
   snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-  if (size < 6 || strncmp(rule, kind, 4) != 0 || readlink(link, path, sizeof path - 1) < 0 ||
-      strstr(path, rule + 5) == NULL) {
-    return 0;
+  if (size < 6) return 0;
+  char* rest = rule;
+  for (const char* line; (line = strsep(&rest, "\n")) != NULL;) {
+    if (strlen(line) < 6 || strncmp(line, kind, 4) != 0) continue;
+    if (readlink(link, path, sizeof path - 1) < 0 || strstr(path, line + 5) == NULL) continue;
+    errno = error;
+    return 1;
   }
-  errno = error;
-  return 1;
+  return 0;
 }
 
 static int IsTable(int fd) {
