@@ -7,4 +7,6 @@ Each stream decoded the entry and joined its pieces for itself, was charged the 
 Streams now share one decoded copy of each entry or part of 16 KiB or more. It is charged once, and a waiting cursor counts its share. A batch counts against `--buffer-mb` from when it is made. While that is spent, batches hold 16 KiB, and a larger
 event is taken back and waits. Failing it as an overload was rejected, since drivers resume only once. `test_many_streams.py` shows both.
 
-Each filtered stream still reads every event of a large statement for itself, which costs only time.
+Each filtered stream still read every event of a large statement for itself, so one of 500,000 documents delayed 300 streams by a minute. The hashes that
+let streams pass over ordinary entries covered only the commit's namespace. Now the first stream to read a piece keeps the hashes of its writes in the chunk, and
+the others go straight to their own events. `test_filtered_streams_pass_over_the_events_of_a_large_statement` counts the events that they look at.

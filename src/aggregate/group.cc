@@ -157,11 +157,14 @@ class GroupStage : public Stage, public query::Reducer {
   }
 
   std::string_view FirstOfEach() const override {
-    const auto is_first = [](const bson::Element& call) {
-      return call.name == "$first" && OnlyCopies(call.value);
+    const auto takes_an_end = [](const bson::Element& call) {
+      return (call.name == "$first" || call.name == "$last") && OnlyCopies(call.value);
     };
     const Value id = spec_["_id"];
-    return IsFieldPath(id) && AllAccumulators(spec_, is_first) ? id.AsString().substr(1) : "";
+    return IsFieldPath(id) && AllAccumulators(spec_, takes_an_end) ? id.AsString().substr(1) : "";
+  }
+  bool ReadsLastOfEach() const override {
+    return !AllAccumulators(spec_, [](const bson::Element& call) { return call.name != "$last"; });
   }
 
   bool AddFields(expr::FieldSet& fields) const override {

@@ -102,6 +102,7 @@ class Chain : public Nested {
     query.may_stop_early = std::ranges::count(Rest(), "$limit", &Element::name) != 0;
     if (!stages_.empty()) {
       query.first_of_each = stages_.front()->FirstOfEach();
+      query.keeps_last_of_each = stages_.front()->ReadsLastOfEach();
       query.sample = stages_.front()->SampleSize();
       query.reducer = stages_.front()->AsReducer();
     }

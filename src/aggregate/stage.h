@@ -46,8 +46,9 @@ class Stage : public query::Stream {
   virtual bool CopiesDocuments() const { return false; }
   // Whether its results, and their order, are the same in whatever order its input comes.
   virtual bool IgnoresOrder() const { return false; }
-  // The path, if only the first document with each value there matters.
+  // The path, if only the first document with each value there matters, and perhaps the last.
   virtual std::string_view FirstOfEach() const { return {}; }
+  virtual bool ReadsLastOfEach() const { return false; }
   // How many documents of its input it picks at random, or 0.
   virtual int64_t SampleSize() const { return 0; }
   // Null unless the stage can take its input in parts and in any order.

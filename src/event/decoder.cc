@@ -70,6 +70,34 @@ const Event* Decoder::Next() {
   return nullptr;
 }
 
+void Decoder::CountPassed(size_t writes) {
+  const auto& withdrawn = own_.front().all_withdrawn;
+  const auto first = std::ranges::lower_bound(withdrawn, piece_writes_);
+  piece_writes_ += writes;
+  event_.number += writes - (std::ranges::lower_bound(withdrawn, piece_writes_) - first);
+}
+
+void Decoder::PassPart(size_t writes) {
+  CHECK(awaits_part());
+  RequireFit(wanted_ < position_);
+  ++wanted_;
+  --pieces_left_;
+  CountPassed(writes);
+}
+
+void Decoder::VisitPart(absl::FunctionRef<void(const Event&)> visit) {
+  for (const effect::Write& write : writes_) {
+    Describe(write);
+    visit(event_);
+  }
+}
+
+void Decoder::PassWrites(size_t until) {
+  CHECK(part_ && next_write_ <= until && until <= writes_.size());
+  CountPassed(until - next_write_);
+  next_write_ = until;
+}
+
 Position Decoder::wanted() const {
   if (!ticks_left_.empty()) return ticks_left_.front();
   return pieces_left_ != 0 ? wanted_ : Position(0);

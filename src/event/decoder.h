@@ -29,6 +29,8 @@ class Decoder {
 
   // Valid until the next call. Null at the end, or while an entry is wanted.
   const Event* Next();
+  // Of the last event that it has given or passed over.
+  uint64_t number() const { return event_.number; }
   // Next gives the last event again.
   void TakeBack();
   // Frees what only the last event needed.
@@ -38,6 +40,21 @@ class Decoder {
   Position wanted() const;
   // `payload` is that entry's, or empty if it is one of consensus.
   void Supply(std::string_view payload, Owner owner = nullptr);
+
+  // For a reader that knows which writes of a large change's parts it wants.
+  // Whether the next piece begins a part. If so, the next two may follow.
+  bool awaits_part() const { return pieces_left_ != 0 && pieces_.empty() && !part_; }
+  // No entry from wanted() until `position` is a piece.
+  void PassOtherEntries(Position position) { wanted_ = position; }
+  // In place of Supply, for a piece that is a whole part of this many writes.
+  void PassPart(size_t writes);
+  // After Supply: the part's writes, or 0 if it is not whole yet.
+  size_t part_writes() const { return part_ ? writes_.size() : 0; }
+  // Visits the event of each, withdrawn or not. It has no number.
+  void VisitPart(absl::FunctionRef<void(const Event&)> visit);
+  size_t next_write() const { return next_write_; }
+  // Passes over the part's writes before that one.
+  void PassWrites(size_t until);
 
   // Whether its events are in earlier entries.
   bool looks_back() const { return wanted_ != 0 || tick_ || !ticks_left_.empty(); }
@@ -52,6 +69,7 @@ class Decoder {
 
   SharedEntries::Pointer Decode(Position last, std::span<const Pieces::value_type> pieces) const;
   bool NextWrites();
+  void CountPassed(size_t writes);
   void Describe(const effect::Write& write);
 
   const Position position_;

@@ -104,6 +104,7 @@ Compiled CompileIn(const bson::Element& operand) {
 
 void SortValues(Compiled& list, const collation::Collator* collator) {
   const collation::Less less{collator};
+  if (std::ranges::adjacent_find(list.values, std::not_fn(less)) == list.values.end()) return;
   std::ranges::sort(list.values, less);
   const auto repeats = std::ranges::unique(list.values, std::not_fn(less));
   list.values.erase(repeats.begin(), repeats.end());

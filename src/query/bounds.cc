@@ -150,6 +150,7 @@ std::optional<Bounds> LeafBounds(const Node& node, const Field& field) {
     case Op::kIn:
     case Op::kRegex:
       if (!TakeFor(*node.compiled, field)) return SpanBounds(*node.compiled, field);
+      bounds.intervals.reserve(node.compiled->values.size());
       for (const Value value : node.compiled->values) AddEquality(bounds, value, field);
       AddPatterns(bounds, *node.compiled, field);
       break;
@@ -341,6 +342,14 @@ std::optional<Bounds> BoundsOf(const Node& node, const index::KeyField& field, b
 
 bool LooksNarrower(const Intervals& a, const Intervals& b) {
   return AllPoints(a) && (!AllPoints(b) || a.size() < b.size());
+}
+
+bool IsPlainEquality(const Node& node) {
+  constexpr size_t kMostOperandBytes = 200;
+  const Value value = node.operand;
+  return node.op == Op::kEq && value.bytes().size() <= kMostOperandBytes &&
+         (value.IsNumber() || value.is(Type::kString) || value.is(Type::kObjectId) ||
+          value.is(Type::kBinary) || value.is(Type::kBool) || value.is(Type::kDate));
 }
 
 bool ContainsNull(const Intervals& intervals) {

@@ -49,6 +49,9 @@ std::optional<Bounds> BoundsOf(const filter::Node& node, const index::KeyField& 
 // cannot be intersected. This tells whether `a` is the better one to keep.
 bool LooksNarrower(const Intervals& a, const Intervals& b);
 
+// Whether it is an equality whose bounds are one short point, on any index.
+bool IsPlainEquality(const filter::Node& node);
+
 bool ContainsNull(const Intervals& intervals);
 
 // True only if every document that matches `given` matches `wanted`.

@@ -89,6 +89,7 @@ struct Goal {
   std::string_view distinct_path;
   bool distinct_elements = false;  // an array there stands for its elements, and repeats do no harm
   const collation::Collator* collator = nullptr;
+  uint64_t shape = 0;  // If not 0, earlier races of this shape may speed its own up.
 };
 
 using FieldBounds = absl::InlinedVector<Intervals, 2>;

@@ -17,6 +17,7 @@
 #include "query/cost.h"
 #include "query/explain.h"
 #include "query/planner.h"
+#include "query/profiled.h"
 #include "query/sample.h"
 
 namespace underway::query {
@@ -206,6 +207,7 @@ void Execution::Pick(Operation& op, bool thorough) {
   if (picked_) return;
   if (!candidates_.empty() && !IsEmpty(goal_.collection)) {
     const bool may_scan = thorough && !HasHint(query_.hint);
+    if (!thorough && candidates_.size() > 1) goal_.shape = ShapeOf(query_)->hash;
     Choice choice = Choose(candidates_, goal_, wanted(), may_scan, shared_, op);
     winner_ = choice.winner.index;
     source_ = std::move(choice.winner.source);
@@ -323,10 +325,14 @@ bson::View Execution::FetchSorted(Operation& op) {
   return fetched_->document();
 }
 
+// Whether results may be passed over unseen. No filter then runs, so none can fail.
+bool Execution::Passes() const { return sorter_ == nullptr && candidates_[winner_].exact; }
+
 bool Execution::Advance(Operation& op) {
   if (!started_) Start(op);
   if (source_ == nullptr && sorter_ == nullptr) return false;
   if (query_.limit != 0 && shared_.stats.returned == query_.limit) return false;
+  if (skipped_ < query_.skip && Passes()) skipped_ += source_->PassOver(query_.skip - skipped_, op);
   for (;; ++skipped_) {
     const std::optional<bson::View> next = sorter_ != nullptr ? sorter_->Next(op) : std::nullopt;
     if (sorter_ != nullptr ? !next : !source_->Advance(op)) {
@@ -351,7 +357,7 @@ std::optional<bson::View> Execution::Next(Operation& op) {
   const bson::View document = Current(op);
   if (skips_values_ && sorter_ == nullptr &&
       bson::IsMostPreferred(expr::FindNested(document, expr::SplitPath(query_.first_of_each)))) {
-    source_->SkipValue();
+    query_.keeps_last_of_each ? source_->SkipToLastOfValue(op) : source_->SkipValue();
   }
   return document;
 }
@@ -371,7 +377,12 @@ int64_t Execution::Count(Operation& op) {
   }
   if (query_.limit == 0) failures_.StopDeferring();
   int64_t count = 0;
-  while (Advance(op)) ++count;
+  while (Advance(op)) {
+    const int64_t left = query_.limit == 0 ? INT64_MAX : query_.limit - shared_.stats.returned;
+    const int64_t passed = Passes() ? source_->PassOver(left, op) : 0;
+    shared_.stats.returned += passed;
+    count += 1 + passed;
+  }
   return count;
 }
 

@@ -57,6 +57,7 @@ class Execution : public Plan {
   void SortEntries(Operation& op);
   bson::View FetchSorted(Operation& op);
   bson::View Current(Operation& op);
+  bool Passes() const;
   // Moves to the next result, without reading it if it need not.
   bool Advance(Operation& op);
 

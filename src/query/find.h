@@ -43,6 +43,7 @@ struct Query {
   // If not empty, a plan may leave out each result that has an earlier one's value at this path,
   // in a form that is not preferred to it. It is ignored together with `skip` or `limit`.
   std::string_view first_of_each;
+  bool keeps_last_of_each = false;  // It must still give the last result with each value.
   // If set, a plan with no sort, skip or limit may give it any of the results instead.
   Reducer* reducer = nullptr;
   // The caller does not mind the order that the sort leaves open.

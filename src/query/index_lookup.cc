@@ -10,6 +10,7 @@
 #include "query/planner.h"
 #include "query/profiled.h"
 #include "query/usage.h"
+#include "store/indexes/unique_keys.h"
 
 namespace underway::query {
 namespace {
@@ -17,7 +18,6 @@ namespace {
 using bson::Type;
 using filter::Node;
 
-constexpr size_t kMostOperandBytes = 200;
 constexpr size_t kMostConditions = 8;
 constexpr size_t kMostShapeBytes = 512;
 constexpr size_t kShapesPerThread = 1024;
@@ -28,6 +28,7 @@ struct Prepared {
   std::vector<size_t> conditions;  // The conjunct for each of the index's first fields.
   std::string summary;
   std::shared_ptr<const Shape> shape;
+  bool is_unique;  // Its conditions make a whole key of a unique index.
 };
 
 class IndexLookup : public Plan {
@@ -42,6 +43,9 @@ class IndexLookup : public Plan {
 
   std::optional<bson::View> Next(Operation& op) override {
     if (query_.limit != 0 && stats_.returned == query_.limit) return std::nullopt;
+    if (prepared_->is_unique && store::CanFindByUniqueKey(collection_, *prepared_->index)) {
+      return FindUnique(op);
+    }
     do {
       if (!Advance()) return std::nullopt;
       op.Tick();
@@ -62,19 +66,35 @@ class IndexLookup : public Plan {
   }
 
   const Stats& stats() const override { return stats_; }
-  std::string Summary() const override { return cursor_ ? prepared_->summary : ""; }
+  std::string Summary() const override { return started_ ? prepared_->summary : ""; }
 
  private:
   bool Advance() {
     if (!cursor_) {
-      Start();
+      cursor_ = collection_.ScanIndexGroup(
+          *prepared_->index, {Start(), prepared_->conditions.size(), WantedBy(query_)},
+          prepared_->direction);
     } else if (cursor_->Valid()) {
       cursor_->Next();
     }
     return cursor_->Valid();
   }
 
-  void Start() {
+  std::optional<bson::View> FindUnique(Operation& op) {
+    if (started_) return std::nullopt;
+    op.Tick();
+    std::string doc_key;
+    if (!store::FindByUniqueKey(collection_, *prepared_->index, Start(), record_, doc_key)) {
+      return std::nullopt;
+    }
+    stats_ = {.returned = query_.skip == 0 ? 1 : 0, .keys_examined = 1, .documents_examined = 1};
+    op.Tick(TicksFor(record_.document()));
+    return query_.skip == 0 ? std::optional(record_.document()) : std::nullopt;
+  }
+
+  // Returns the key of its entries.
+  std::string Start() {
+    started_ = true;
     const store::IndexView& index = *prepared_->index;
     CountIndexUse(*index.definition);
     const std::span<const Node> conjuncts = query_.filter->root().conjuncts();
@@ -83,8 +103,7 @@ class IndexLookup : public Plan {
       collation::AppendKey(key, conjuncts[prepared_->conditions[i]].operand,
                            index.generator->collator(), index.generator->fields()[i].descending);
     }
-    cursor_ = collection_.ScanIndexGroup(index, {key, conjuncts.size(), WantedBy(query_)},
-                                         prepared_->direction);
+    return key;
   }
 
   // First, so that all that reads it is destroyed before it.
@@ -95,15 +114,8 @@ class IndexLookup : public Plan {
   std::optional<store::Cursor> cursor_;
   store::Record record_;
   Stats stats_;
+  bool started_ = false;
 };
-
-// Its bounds are one point, on any index.
-bool IsPlainEquality(const Node& node) {
-  const bson::Value value = node.operand;
-  return node.op == filter::Op::kEq && value.bytes().size() <= kMostOperandBytes &&
-         (value.IsNumber() || value.is(Type::kString) || value.is(Type::kObjectId) ||
-          value.is(Type::kBinary) || value.is(Type::kBool) || value.is(Type::kDate));
-}
 
 // All that the planner reads, but for the values. False if that is long.
 bool DescribeShape(const store::CollectionView& collection, const Query& query, ByteBuffer& out) {
@@ -153,8 +165,9 @@ std::shared_ptr<const Prepared> Prepare(const std::shared_ptr<const store::Snaps
     if (condition == conjuncts.end() || MeetsPartialFilter(collection, *condition)) return nullptr;
     conditions.push_back(condition - conjuncts.begin());
   }
-  return std::make_shared<Prepared>(sole->table.index(), sole->direction, std::move(conditions),
-                                    Summarize(*sole), ShapeOf(query));
+  return std::make_shared<Prepared>(
+      sole->table.index(), sole->direction, std::move(conditions), Summarize(*sole), ShapeOf(query),
+      sole->only_points() && sole->table.index()->definition->spec.unique);
 }
 
 }  // namespace

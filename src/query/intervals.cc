@@ -50,6 +50,12 @@ Interval Interval::StringsBeginning(std::string_view prefix) {
 }
 
 void Normalize(Intervals& intervals) {
+  const auto is_out_of_place = [](const Interval& a, const Interval& b) {
+    return a.begin.key >= a.end.key || a.end.key > b.begin.key || b.begin.key >= b.end.key;
+  };
+  if (intervals.size() > 1 &&
+      std::ranges::adjacent_find(intervals, is_out_of_place) == intervals.end())
+    return;
   std::ranges::sort(intervals, {},
                     [](const Interval& interval) -> const auto& { return interval.begin.key; });
   Intervals set;

@@ -63,6 +63,13 @@ bool IsWithin(const Table& table, const FieldBounds& bounds, std::string_view ke
   return true;
 }
 
+std::optional<store::KeyRange> TightRange(const Table& table, const FieldBounds& bounds) {
+  if (std::ranges::any_of(bounds, &Intervals::empty)) return std::nullopt;
+  bool tight = false;
+  store::KeyRange range = Hull(StoredBounds(table, bounds), tight);
+  return tight ? std::optional(std::move(range)) : std::nullopt;
+}
+
 size_t FieldsSize(const Table& table, std::string_view key, size_t count) {
   size_t size = 0;
   for (const index::KeyField& field : table.fields().first(count)) {
@@ -173,6 +180,11 @@ void KeyScan::SkipFields(size_t count) {
   const std::string_view key = cursor_->key();
   target_.assign(key.substr(0, FieldsSize(*table_, key, count)));
   if (forward()) target_ += Edge::Highest().key;
+}
+
+void KeyScan::SkipToEntry(std::string_view key) {
+  target_ = key;
+  if (!forward()) target_ += '\0';
 }
 
 void KeyScan::Park() {

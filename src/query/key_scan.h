@@ -16,6 +16,9 @@ namespace underway::query {
 // Whether each field of `key` is within its bounds, which are in ascending keys.
 bool IsWithin(const Table& table, const FieldBounds& bounds, std::string_view key);
 
+// The range that holds the keys within `bounds` and no other, if there is one.
+std::optional<store::KeyRange> TightRange(const Table& table, const FieldBounds& bounds);
+
 // The size of the first `count` fields of `key`.
 size_t FieldsSize(const Table& table, std::string_view key, size_t count);
 
@@ -38,6 +41,10 @@ class KeyScan {
   bool ended() const { return !cursor_; }
   // Makes Next pass over all entries that share their first `count` fields with this one.
   void SkipFields(size_t count);
+  // Makes Next go on from the first entry at or after `key`, which is ahead. Forward only.
+  void SkipTo(std::string key) { target_ = std::move(key); }
+  // The same for an entry that is there, in either direction.
+  void SkipToEntry(std::string_view key);
   // Only key() and Next may follow, until Unpark returns to the same entry.
   void Park();
   void Unpark();

@@ -19,8 +19,8 @@ namespace {
 using bson::Type;
 using filter::Node;
 
-constexpr size_t kMaxCandidates = 6;
-constexpr size_t kMaxWithRivals = 8;
+// Of a long $all. Each takes a cursor in the race.
+constexpr size_t kMaxRivalConjuncts = 16 * kMaxConjuncts;
 constexpr size_t kMaxUnionBranches = 10'000;
 constexpr size_t kMaxMergedBranches = 16;  // Each holds a document.
 
@@ -71,16 +71,15 @@ bool Dominates(const Candidate& better, const Candidate& other) {
           !reads_less && NarrowsEveryFieldOf(better, other));
 }
 
+// No shape tells how few entries a candidate has, so one goes only if another is as good for sure.
 void Prune(std::vector<Candidate>& candidates) {
-  size_t kept = 0;
-  while (kept < candidates.size() && kept < kMaxCandidates) {
+  for (size_t kept = 0; kept < candidates.size();) {
     const auto rest = candidates.begin() + static_cast<ptrdiff_t>(kept++);
     const auto best = std::ranges::max_element(rest, candidates.end(), {}, Merit);
     if (best != rest) std::iter_swap(rest, best);
     const auto dominated = [&](const Candidate& other) { return Dominates(*rest, other); };
     candidates.erase(std::remove_if(rest + 1, candidates.end(), dominated), candidates.end());
   }
-  candidates.resize(kept);
 }
 
 // Only one condition on an array can bound a scan, and any may be the rare one, as in a $all.
@@ -88,7 +87,8 @@ void AddRivals(const Goal& goal, std::vector<Candidate>& candidates) {
   for (size_t i = 0, pruned = candidates.size(); i < pruned; ++i) {
     uint64_t tried = 0;
     uint64_t next = IsAtMostOne(candidates[i]) ? 0 : candidates[i].rivalled;
-    while (next != 0 && candidates.size() < kMaxWithRivals) {
+    while (next != 0) {
+      if (Operation* const op = Operation::Current()) op->Tick(std::ssize(goal.conjuncts) / 8);
       tried |= next;
       std::optional<Candidate> rival = ConsiderWithout(candidates[i].table, goal, tried);
       if (!rival) break;
@@ -129,6 +129,24 @@ std::vector<Candidate> ListScans(const Goal& goal) {
     if (!index.definition->spec.hidden) add(Table::Index(index));
   }
   return candidates;
+}
+
+// Only so many conjuncts give one candidate its bounds, so each further group takes its turn at the
+// front. The bits of those candidates then compare only among themselves.
+void AddLaterGroups(const Goal& goal, std::vector<Candidate>& candidates) {
+  const size_t end = std::min(goal.conjuncts.size(), kMaxRivalConjuncts);
+  if (end <= kMaxConjuncts || IsAtMostOne(candidates.front())) return;
+  Goal later = goal;
+  for (size_t first = kMaxConjuncts; first < end; first += kMaxConjuncts) {
+    std::ranges::rotate(later.conjuncts, later.conjuncts.begin() + kMaxConjuncts);
+    const uint64_t own = (uint64_t{1} << std::min(end - first, kMaxConjuncts)) - 1;
+    std::vector<Candidate> scans = ListScans(later);
+    Prune(scans);
+    AddRivals(later, scans);
+    for (Candidate& scan : scans) {
+      if ((scan.narrows_scan & own) != 0) candidates.push_back(std::move(scan));
+    }
+  }
 }
 
 std::optional<Candidate> PlanUnion(const Goal& goal, size_t conjunct, bool ordered);
@@ -322,6 +340,7 @@ std::vector<Candidate> ListCandidates(const Goal& goal, bson::Value hint) {
   if (candidates.empty()) candidates.push_back(NaturalScan(goal));
   if (candidates.size() > 1) Prune(candidates);
   AddRivals(goal, candidates);
+  AddLaterGroups(goal, candidates);
   return candidates;
 }
 

@@ -1,10 +1,14 @@
 #include "query/race.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <deque>
 #include <optional>
 
+#include "base/metrics.h"
 #include "query/collection_scan.h"
 #include "query/cost.h"
 #include "query/key_scan.h"
@@ -36,6 +40,14 @@ constexpr size_t kMaxTrialBytes = 1 << 20;
 constexpr int64_t kResultsForOrder = 4;
 // In that race a counter, which fetches nothing, covers this many times a trial's cost.
 constexpr int64_t kCountedPerTried = 8;
+// Each counter opens a cursor of its own, which takes about as long as trials do up to here.
+constexpr int64_t kCountAtCost = 4 * kFirstRoundCost;
+constexpr size_t kFavouritesPerThread = 256;
+constexpr int kWinsToFavour = 2;
+constexpr int kWinsBetweenRaces = 32;  // A rival may have become cheaper.
+
+metrics::Counter races("underway_plan_races_total",
+                       "Queries whose plans raced to be the cheapest.");
 
 // It skips past a value only at a match, so its keys do not show how far it must read.
 bool SkipsUnlessFiltered(const Candidate& candidate) {
@@ -134,6 +146,7 @@ class Trial : public Source {
     shared_.pause_at = INT64_MAX;
     shared_.paused = false;
     stats_ = shared_.stats;
+    cost_ = Cost();
     time_ += Clock::now() - began;
     if (time_ >= kLeastTimed) step_time_ = time_ / std::chrono::duration<double>(Cost());
     return done;
@@ -141,6 +154,7 @@ class Trial : public Source {
 
   const Stats& stats() const { return stats_; }
   bool ended() const { return ended_; }
+  int64_t cost() const { return cost_; }
   int64_t found() const { return std::ssize(results_); }
   // Half of its entries match, so no other plan could be more than twice as fast.
   bool Dense() const {
@@ -186,6 +200,7 @@ class Trial : public Source {
   size_t bytes_ = 0;
   bool ended_ = false;
   bool replaying_ = false;
+  int64_t cost_ = 0;
   Clock::duration time_{};
   double step_time_ = INFINITY;
 };
@@ -210,7 +225,21 @@ class Racer {
     }
   }
 
+  // Nothing if that candidate has not ended within `budget`. Run may then follow.
+  std::optional<Winner> RunAlone(size_t index, int64_t budget, Operation& op) {
+    Lane& lane = lanes_[index];
+    if (lane.trial ? lane.trial->Run(budget, op)
+                   : lane.counter->Run(budget, op).value_or(INT64_MAX) <= budget) {
+      return Declare(index);
+    }
+    return std::nullopt;
+  }
+
+  // Of the last winner, as far as the race took it.
+  int64_t winners_cost() const { return winners_cost_; }
+
   Winner Run(Operation& op) {
+    races.Add();
     // Equal shares keep two indexes within twice the better one.
     bool weighed = trials_ < (IsCollectionScan(candidates_.back()) ? 2 : 3);
     bool estimated = false;
@@ -221,10 +250,7 @@ class Racer {
         winner = PlainlyLeast();
       }
       if (!winner && !AnyDense()) winner = RunCounters(budget, op);
-      if (!winner) continue;
-      std::unique_ptr<Trial> trial = wanted_ != 0 ? std::move(lanes_[*winner].trial) : nullptr;
-      shared_.stats = trial ? trial->stats() : Stats();
-      return {*winner, std::move(trial)};
+      if (winner) return Declare(*winner);
     }
   }
 
@@ -246,6 +272,14 @@ class Racer {
     double weight = 1;  // What its size says of a trial, as a part of one result.
     double least_share = 2 * kLeastShare;
   };
+
+  Winner Declare(size_t index) {
+    Lane& lane = lanes_[index];
+    winners_cost_ = lane.trial ? lane.trial->cost() : lane.cost.value_or(INT64_MAX);
+    std::unique_ptr<Trial> trial = wanted_ != 0 ? std::move(lane.trial) : nullptr;
+    shared_.stats = trial ? trial->stats() : Stats();
+    return {index, std::move(trial)};
+  }
 
   bool AnyDense() const { return std::ranges::any_of(lanes_, &Lane::Dense); }
 
@@ -350,7 +384,25 @@ class Racer {
   SharedState& shared_;
   std::vector<Lane> lanes_;
   size_t trials_ = 0;
+  int64_t winners_cost_ = 0;
 };
+
+// What a thread remembers of one shape's races.
+struct Favourite {
+  uint64_t race = 0;
+  size_t index = 0;
+  int64_t cost = 0;  // About the most that it has lately needed.
+  int wins = 0;      // In a row.
+};
+
+Favourite& FavouriteOf(const std::vector<Candidate>& candidates, const Goal& goal, int64_t wanted) {
+  thread_local std::array<Favourite, kFavouritesPerThread> favourites;
+  const uint64_t race =
+      absl::HashOf(goal.shape, goal.collection->version(), candidates.size(), wanted);
+  Favourite& favourite = favourites[race % favourites.size()];
+  if (favourite.race != race || favourite.index >= candidates.size()) favourite = {.race = race};
+  return favourite;
+}
 
 }  // namespace
 
@@ -372,7 +424,23 @@ bool MayScanInstead(const std::vector<Candidate>& candidates, const Goal& goal, 
 
 Winner Race(const std::vector<Candidate>& candidates, const Goal& goal, int64_t wanted,
             SharedState& shared, Operation& op) {
-  return Racer(candidates, goal, wanted, shared).Run(op);
+  Racer racer(candidates, goal, wanted, shared);
+  if (goal.shape == 0) return racer.Run(op);
+  Favourite& favourite = FavouriteOf(candidates, goal, wanted);
+  const int wins = std::exchange(favourite.wins, 0);  // It stays so if the query proves long.
+  if (wins >= kWinsToFavour && wins < kWinsBetweenRaces) {
+    if (auto winner = racer.RunAlone(favourite.index, 2 * favourite.cost, op)) {
+      favourite.wins = wins + 1;
+      return std::move(*winner);
+    }
+  }
+  Winner winner = racer.Run(op);
+  const bool again = winner.index == favourite.index && wins != 0;
+  favourite.index = winner.index;
+  favourite.cost = std::clamp(std::max(racer.winners_cost(), again ? favourite.cost * 3 / 4 : 0),
+                              kFirstRoundCost, kTrustAtCost / 2);
+  favourite.wins = again ? kWinsToFavour : 1;
+  return winner;
 }
 
 Winner RaceForOrder(const std::vector<Candidate>& candidates, size_t likeliest, const Goal& goal,
@@ -399,6 +467,9 @@ Winner RaceForOrder(const std::vector<Candidate>& candidates, size_t likeliest, 
         return won(i, trial->ended() || (wanted != 0 && trial->found() >= wanted));
       }
     }
+    if (budget < kCountAtCost &&
+        std::ranges::all_of(trials, [](const auto& each) { return each != nullptr; }))
+      continue;
     std::pair<int64_t, size_t> least(INT64_MAX, 0);
     for (size_t i = 0; i < candidates.size(); ++i) {
       if (i == counters.size()) {

@@ -1,5 +1,8 @@
 // Picks the cheapest of a query's candidates by trying them in step. There are no statistics to go
-// stale and no cache, and the race costs a small multiple of the winner's own cost.
+// stale, and the race costs a small multiple of the winner's own cost.
+//
+// A candidate that keeps winning a shape's short races first runs alone, for about what it usually
+// costs. So most such queries do not race, and unusual values lose at most that head start.
 //
 // A candidate that can stop early, under a limit, really runs, since only that shows where its
 // matches lie. Any other must read all its entries, so they are counted, which is far cheaper.
@@ -21,7 +24,7 @@ struct Winner {
 };
 
 // `wanted` is how many results will be read, or 0 for all. The source borrows its candidate and
-// `shared`, whose statistics are then the winner's.
+// `shared`, whose statistics are then the winner's. Only a goal with a `shape` has a favourite.
 Winner Race(const std::vector<Candidate>& candidates, const Goal& goal, int64_t wanted,
             SharedState& shared, Operation& op);
 

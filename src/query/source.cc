@@ -15,7 +15,9 @@
 #include "query/id_read_ahead.h"
 #include "query/key_scan.h"
 #include "query/union_source.h"
+#include "query/unique_source.h"
 #include "query/usage.h"
+#include "store/documents/document_scan.h"
 
 namespace underway::query {
 namespace {
@@ -26,6 +28,10 @@ constexpr int64_t kBulkScanBytes = 64 << 20;
 constexpr size_t kSeenOverheadBytes = 64;
 // About what a scan holds while it is parked, besides its key.
 constexpr size_t kParkedScanBytes = 1 << 10;
+constexpr int64_t kStepsBeforeTurning = 4;
+// Reading this much costs about as much as opening the column files.
+constexpr size_t kBytesBeforeKeysAlone = 512 << 10;
+constexpr int64_t kKeysPerTick = 8;  // A tick is the time of a document.
 
 // A list of _id values. Looking one up is cheaper than seeking to it.
 class IdSource : public Source {
@@ -168,7 +174,7 @@ class ScanSource : public Source {
   }
 
   bool Advance(Operation& op) override {
-    while (!shared_.Pauses() && scans_.Next(op)) {
+    while (!ended_ && !shared_.Pauses() && scans_.Next(op)) {
       whole_.reset();
       rebuilt_ = false;
       if (may_repeat_ && cursor().hint() == index::kSeveralKeys && IsRepeat(op)) continue;
@@ -186,6 +192,61 @@ class ScanSource : public Source {
   void SkipValue() override {
     if (candidate_.distinct_fields == 0 || (distinct_elements_ && AtEmptyArrayKey())) return;
     scans_.current().SkipFields(candidate_.distinct_fields);
+  }
+
+  // A scan from the value's other end finds its last match. That is no gain for a short run.
+  void SkipToLastOfValue(Operation& op) override {
+    const size_t fields = candidate_.distinct_fields;
+    if (fields == 0 || candidate_.table.any_multikey()) return;
+    const std::string_view key = cursor().key();
+    const std::string_view value = key.substr(0, FieldsSize(candidate_.table, key, fields));
+    if (value != run_.value) run_ = {std::string(value)};
+    if (++run_.length != kStepsBeforeTurning) return;
+    Candidate back = candidate_;
+    back.direction = candidate_.direction == store::Direction::kForward
+                         ? store::Direction::kBackward
+                         : store::Direction::kForward;
+    std::string point(value.substr(FieldsSize(candidate_.table, key, fields - 1)));
+    if (candidate_.table.fields()[fields - 1].descending) bson::Invert(point);
+    if (back.bounds.size() < fields) back.bounds.resize(fields);
+    back.bounds[fields - 1] = {Interval{{point}, {bson::PrefixEnd(point), {}, true}, true}};
+    ScanSource last(back, shared_);
+    if (!last.Advance(op)) return;
+    last.cursor().key() == key ? SkipValue() : scans_.current().SkipToEntry(last.cursor().key());
+  }
+
+  // Documents are stored with their keys. So once passing has read many, it reads the keys alone,
+  // from column files.
+  int64_t PassOver(int64_t most, Operation& op) override {
+    const bool by_keys = candidate_.table.kind() == Table::Kind::kDocuments && candidate_.exact &&
+                         candidate_.direction == store::Direction::kForward &&
+                         candidate_.merged_fields == 0;
+    std::optional<store::KeyRange> range =
+        by_keys ? TightRange(candidate_.table, candidate_.bounds) : std::nullopt;
+    int64_t passed = 0;
+    if (!range) {
+      const bool reads_nothing =
+          candidate_.exact && candidate_.table.kind() != Table::Kind::kDocuments && !may_repeat_;
+      while (passed < most && Advance(op)) {
+        if (++passed % kKeysPerTick == 0 && reads_nothing) op.Tick(1 - kKeysPerTick);
+      }
+      return passed;
+    }
+    for (size_t bytes = 0; bytes < kBytesBeforeKeysAlone || most - passed < passed; ++passed) {
+      if (passed == most || !Advance(op)) return passed;
+      bytes += cursor().value().size();
+    }
+    op.RequirePool();
+    range->begin = std::string(cursor().key()) + '\0';
+    const store::DocumentSource keys(*shared_.collection, column::Paths({}));
+    store::DocumentScan scan(keys, *range);
+    for (; scan.Valid() && passed < most; scan.Next()) {
+      ++shared_.stats.keys_examined;
+      if (++passed % kKeysPerTick == 0) op.Tick();
+    }
+    ended_ = !scan.Valid();
+    if (!ended_) scans_.current().SkipTo(std::string(scan.key()));
+    return passed;
   }
 
   size_t Park() override { return scans_.Park() + seen_bytes_.bytes(); }
@@ -268,6 +329,11 @@ class ScanSource : public Source {
   std::string bytes_;
   bool rebuilt_ = false;
   bool prefetched_ = false;
+  bool ended_ = false;
+  struct Run {
+    std::string value;
+    int64_t length = 0;
+  } run_;  // Of the matches that share the distinct fields.
 };
 
 }  // namespace
@@ -277,6 +343,7 @@ std::unique_ptr<Source> OpenSource(const Candidate& candidate, SharedState& shar
   if (candidate.table.by_id() && candidate.only_points()) {
     return std::make_unique<IdSource>(candidate, shared);
   }
+  if (ListsUniqueKeys(candidate, *shared.collection)) return OpenUniqueKeys(candidate, shared);
   return std::make_unique<ScanSource>(candidate, shared);
 }
 

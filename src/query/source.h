@@ -72,6 +72,14 @@ class Source {
 
   // The caller needs no more documents that have the current one's value at the distinct path.
   virtual void SkipValue() {}
+  // The same, but for the last of them.
+  virtual void SkipToLastOfValue(Operation&) {}
+  // As up to `most` calls of Advance. Returns how many found a document. None is then current.
+  virtual int64_t PassOver(int64_t most, Operation& op) {
+    int64_t passed = 0;
+    while (passed < most && Advance(op)) ++passed;
+    return passed;
+  }
   // As Stream::Park.
   virtual size_t Park() { return 0; }
 };

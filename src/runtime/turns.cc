@@ -11,7 +11,7 @@
 namespace underway::runtime {
 namespace {
 
-constexpr Clock::duration kPatience = std::chrono::milliseconds(3);
+constexpr Clock::duration kPatience = std::chrono::milliseconds(4);
 constexpr Clock::duration kKillPoll = std::chrono::milliseconds(50);
 
 Clock::duration UsedByThread() {

@@ -26,7 +26,7 @@ class Turn;
 
 class Turns {
  public:
-  static constexpr Clock::duration kSlice = std::chrono::microseconds(500);
+  static constexpr Clock::duration kSlice = std::chrono::milliseconds(1);
   // What a read may hold without a place.
   static constexpr size_t kLightBytes = 2 << 20;
 

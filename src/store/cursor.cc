@@ -85,7 +85,8 @@ struct Cursor::State {
   std::unique_ptr<rocksdb::Iterator> Over(std::unique_ptr<rocksdb::Iterator> base,
                                           const Layer* layer,
                                           const rocksdb::ReadOptions& bounded) const {
-    return layer ? OverLayer(std::move(base), *layer, family, epoch, bounded) : std::move(base);
+    return layer ? OverLayer(std::move(base), *layer, family, epoch, bounded, layer == changes)
+                 : std::move(base);
   }
   bool OutgrewLimit() const { return options.max_skippable_internal_keys != 0 && !IsInline(); }
   bool AtLeftover() {

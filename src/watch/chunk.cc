@@ -23,11 +23,8 @@ void ForEachHash(Position position, std::string_view payload, const Topic& topic
     for (const std::string_view ns : decoder.earlier_namespaces()) add(topic.HashOf(ns));
     return;
   }
-  store::Record record;
   while (const event::Event* event = decoder.Next()) {
-    const bool looks_up = current != nullptr && event->Is(effect::Details::Verb::kUpdate);
-    const auto document = looks_up ? LookUp(*event, *current, record) : event->document;
-    if (const std::optional<uint64_t> hash = topic.HashOf(*event, document)) add(*hash);
+    if (const std::optional<uint64_t> hash = HashOf(*event, topic, current)) add(*hash);
   }
 }
 
@@ -99,6 +96,59 @@ const Chunk::Hashes& Chunk::HashesOf(const Topic& topic, const store::Store& sto
   SortDistinct(hashes);
   const Position as_of = current ? current->position() : kMaxPosition;
   return topics_.emplace_back(Hashed{topic, as_of, std::move(hashes)}).hashes;
+}
+
+std::vector<uint32_t> Chunk::PartHashes::Of(const Interest& interest) const {
+  std::vector<uint32_t> numbers;
+  for (const uint64_t hash : interest.hashes) {
+    for (auto each = std::ranges::lower_bound(hashes, std::pair(hash, uint32_t{0}));
+         each != hashes.end() && each->first == hash; ++each) {
+      numbers.push_back(each->second);
+    }
+  }
+  SortDistinct(numbers);
+  return numbers;
+}
+
+Position Chunk::NextPiece(Position from) const {
+  const std::lock_guard lock(mutex_);
+  if (!pieces_) {
+    std::vector<Position> pieces;
+    for (Position position = first_; position < end(); ++position) {
+      const std::string_view payload = Payload(position);
+      if (!payload.empty() && std::holds_alternative<effect::Piece>(effect::Decode(payload).body)) {
+        pieces.push_back(position);
+      }
+    }
+    pieces_ = std::move(pieces);
+  }
+  const auto next = std::ranges::lower_bound(*pieces_, from);
+  return next != pieces_->end() ? *next : end();
+}
+
+std::shared_ptr<const Chunk::PartHashes> Chunk::FindPart(Position piece, const Topic& topic,
+                                                         Position asked_at) const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& kept : parts_[piece]) {
+    if (kept->topic == topic && kept->as_of >= asked_at) return kept;
+  }
+  return nullptr;
+}
+
+void Chunk::KeepPart(Position piece, std::shared_ptr<const PartHashes> hashes) const {
+  const std::lock_guard lock(mutex_);
+  auto& kept = parts_[piece];
+  std::erase_if(kept, [&](const auto& each) { return each->topic == hashes->topic; });
+  if (kept.size() < kMostTopics) kept.push_back(std::move(hashes));
+}
+
+std::optional<uint64_t> HashOf(const event::Event& event, const Topic& topic,
+                               const store::Snapshot* current) {
+  if (!topic.looks_up || !event.Is(effect::Details::Verb::kUpdate)) {
+    return topic.HashOf(event, event.document);
+  }
+  store::Record record;
+  return topic.HashOf(event, LookUp(event, *current, record));
 }
 
 std::optional<bson::View> LookUp(const event::Event& event, const store::Snapshot& snapshot,

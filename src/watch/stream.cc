@@ -1,5 +1,6 @@
 #include "watch/stream.h"
 
+#include "base/metrics.h"
 #include "log/log.h"
 #include "member/member.h"
 #include "store/store.h"
@@ -15,6 +16,9 @@ constexpr size_t kLeanBatchBytes = 16 << 10;
 // A smaller entry is decoded again for the next batch, so that a slow client holds no chunk.
 constexpr size_t kLeastHeldEntryBytes = 64 << 10;
 constexpr size_t kBytesPerTick = 8 << 10;
+
+metrics::Counter events_examined("underway_stream_events_examined_total",
+                                 "Events that change streams looked at, to give them or not.");
 
 Token WithPart(Token token, uint8_t part) {
   token.part = part;
@@ -129,13 +133,16 @@ bool Stream::Step() {
     if (!SkipWithin(*chunk_)) return true;
     decoder_.emplace(next_, chunk_->Payload(next_), chunk_, shared_entries_.get());
   }
+  if (wanted_writes_ && decoder_->part_writes() != 0) {
+    const auto next = std::ranges::lower_bound(*wanted_writes_, decoder_->next_write());
+    decoder_->PassWrites(next != wanted_writes_->end() ? *next : decoder_->part_writes());
+  }
   if (const event::Event* event = decoder_->Next()) {
     Take(*event);
-  } else if (const Position wanted = decoder_->wanted(); wanted != 0) {
-    const std::shared_ptr<const Chunk> earlier = cache_->Load(wanted);
-    if (!earlier) return false;
-    decoder_->Supply(earlier->Payload(wanted), earlier);
+  } else if (decoder_->wanted() != 0) {
+    return SupplyEarlier();
   } else {
+    wanted_writes_.reset();
     decoder_.reset();
     Pass({effect::StampOf(chunk_->Payload(next_))->ClusterTime(next_), next_});
     ++next_;
@@ -143,12 +150,71 @@ bool Stream::Step() {
   return true;
 }
 
+// The first stream to read a part of a large change keeps its hashes. With those, the others go
+// straight to their own events.
+bool Stream::SupplyEarlier() {
+  wanted_writes_.reset();
+  Position wanted = decoder_->wanted();
+  const std::shared_ptr<const Chunk> earlier = cache_->Load(wanted);
+  if (!earlier) return false;
+  const bool skips = decoder_->awaits_part() && !interest_.topic.path.empty() && MayPassEvents();
+  std::shared_ptr<const Chunk::PartHashes> hashes;
+  if (skips) {
+    wanted = std::min(earlier->NextPiece(wanted), next_);
+    decoder_->PassOtherEntries(wanted);
+    if (!earlier->Holds(wanted)) return true;
+    hashes = earlier->FindPart(wanted, interest_.topic, std::max(AskedAt(), next_));
+  }
+  if (hashes && wanted_writes_.emplace(hashes->Of(interest_)).empty()) {
+    decoder_->PassPart(hashes->writes);
+    return true;
+  }
+  decoder_->Supply(earlier->Payload(wanted), earlier);
+  if (skips && !hashes && decoder_->part_writes() != 0) {
+    hashes = HashPart();
+    wanted_writes_ = hashes->Of(interest_);
+    earlier->KeepPart(wanted, std::move(hashes));
+  }
+  return true;
+}
+
+// The event of a token that it resumes from must be looked at.
+bool Stream::MayPassEvents() const {
+  return token_.position != next_ || decoder_->number() >= token_.number;
+}
+
+std::shared_ptr<const Chunk::PartHashes> Stream::HashPart() {
+  const auto current = interest_.topic.looks_up ? member_.store().Current() : nullptr;
+  const auto part = std::make_shared<Chunk::PartHashes>(
+      interest_.topic, current ? current->position() : kMaxPosition);
+  decoder_->VisitPart([&](const event::Event& event) {
+    const auto number = static_cast<uint32_t>(part->writes++);
+    if (const auto hash = HashOf(event, part->topic, current.get()))
+      part->hashes.emplace_back(*hash, number);
+  });
+  events_examined.Add(static_cast<int64_t>(part->writes));
+  std::ranges::sort(part->hashes);
+  return part;
+}
+
+Position Stream::AskedAt() {
+  if (!asked_at_) asked_at_ = member_.store().Current()->position();
+  return *asked_at_;
+}
+
+// Far cheaper than describing it to the filters, unless that takes a lookup too.
+bool Stream::MayWant(const event::Event& event) const {
+  const Topic& topic = interest_.topic;
+  if (topic.path.empty() || topic.looks_up) return true;
+  const std::optional<uint64_t> hash = HashOf(event, topic, nullptr);
+  return hash && std::ranges::count(interest_.hashes, *hash) != 0;
+}
+
 // Returns whether it has come to an entry of interest, rather than to the chunk's end.
 bool Stream::SkipWithin(const Chunk& chunk) {
   if (token_.within_event() && token_.position == next_) return true;  // Its rest is owed.
-  if (!asked_at_) asked_at_ = member_.store().Current()->position();
   const Position from =
-      std::exchange(next_, chunk.Seek(next_, interest_, member_.store(), *asked_at_));
+      std::exchange(next_, chunk.Seek(next_, interest_, member_.store(), AskedAt()));
   for (Position last = next_ - 1; last >= from; last = last - 1) {
     const std::optional<Stamp> stamp = effect::StampOf(chunk.Payload(last));
     if (!stamp) continue;
@@ -196,7 +262,9 @@ void Stream::Take(const event::Event& event) {
                            stages_->AlwaysRejects(Describe(event, token))))) {
     FailNotFound("its event is not one of this stream's");
   }
-  if (shown && (token > token_ || (given && token_.within_event()))) Show(event, token);
+  events_examined.Add();
+  if (shown && ((given && token_.within_event()) || (token > token_ && MayWant(event))))
+    Show(event, token);
   if (spec_.scope.EndsAt(event)) {
     const Token last = WithPart(token, Token::kInvalidate);
     bson::Builder out;

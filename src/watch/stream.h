@@ -65,6 +65,11 @@ class Stream {
   bool Read(Batch& batch, Operation& op);
   void TakeBackEvent();
   bool Step();
+  bool SupplyEarlier();
+  bool MayPassEvents() const;
+  std::shared_ptr<const Chunk::PartHashes> HashPart();
+  Position AskedAt();
+  bool MayWant(const event::Event& event) const;
   bool SkipWithin(const Chunk& chunk);
   void Pass(const Token& token);
   void Take(const event::Event& event);
@@ -85,6 +90,8 @@ class Stream {
   Position next_ = 0;                   // The entry in hand, or the next.
   std::shared_ptr<const Chunk> chunk_;  // That it last read.
   std::optional<event::Decoder> decoder_;
+  // If known, the writes of the decoder's part that may be of interest.
+  std::optional<std::vector<uint32_t>> wanted_writes_;
   std::deque<std::pair<Token, bson::Document>> ready_;  // Made, and not yet in a batch.
   std::optional<Position> asked_at_;  // What was applied when work on this request began.
   bool invalidated_ = false;

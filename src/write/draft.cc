@@ -8,6 +8,7 @@
 #include "bson/builder.h"
 #include "bson/key.h"
 #include "collation/collator.h"
+#include "store/indexes/unique_keys.h"
 #include "write/statements/piece_writer.h"
 #include "write/transactions/events_ahead.h"
 
@@ -134,8 +135,7 @@ std::optional<std::string> Draft::GetSession(std::string_view key) {
 
 bool Draft::FindsIdsBy(const collation::Collator* collator) const {
   const Rule* rule = collection_ != nullptr ? basis_.rules->IdRule() : nullptr;
-  return rule != nullptr && rule->generator.collator() == collator &&
-         collection_->CompleteIndex(rule->index->id) != nullptr;
+  return rule != nullptr && rule->generator.collator() == collator && HasComplete(*rule->index);
 }
 
 // A rival that adds an equal _id claims its key, and so conflicts with what Holder reads.
@@ -210,13 +210,28 @@ std::optional<std::string> Draft::Holder(const Claim& claim, std::string_view cl
   if (const Latest last = Lookup(std::move(slot)); last.batch && holds(last.value))
     return std::string(last.value);
   if (const store::IndexView* index = collection_->CompleteIndex(claim.rule->index->id)) {
-    return FirstHolder(*collection_, *index, claim.key, holds);
+    return StoredHolder(claim, *index, claimant.empty(), holds);
   }
   const auto& [id_keys, has_more] = lent.at(&claim);
   if (const auto found = std::ranges::find_if(id_keys, holds); found != id_keys.end())
     return *found;
   if (has_more) throw LacksIndex();
   return std::nullopt;
+}
+
+std::optional<std::string> Draft::StoredHolder(
+    const Claim& claim, const store::IndexView& index, bool is_lookup,
+    absl::FunctionRef<bool(std::string_view)> holds) const {
+  if (!is_lookup || !store::CanFindByUniqueKey(*collection_, index)) {
+    return FirstHolder(*collection_, index, claim.key, holds);
+  }
+  store::Record record;
+  std::string doc_key;
+  if (!store::MayHoldKey(*basis_.snapshot, index, claim.key) ||
+      !store::FindByUniqueKey(*collection_, index, claim.key, record, doc_key))
+    return std::nullopt;
+  std::string id_key = bson::Key(record.document().front().value);
+  return holds(id_key) ? std::optional(std::move(id_key)) : std::nullopt;
 }
 
 void Draft::Merge(Edit&& edit) {
@@ -227,7 +242,9 @@ void Draft::Merge(Edit&& edit) {
   if (basis_.set_version < kSetVersion9) edit.as_overlay.reset();
   if (edit.order == 0) edit.order = static_cast<uint32_t>(edits_.size() + superseded_.size() + 1);
   bytes_ += std::max<size_t>({edit.bytes(), edit.old_bytes, edit.entry_bytes / kEntryDiscount});
+  entry_bytes_ += edit.entry_bytes;
   Edit* const earlier = FindEdit(edit.id_key);
+  staged_.push_back(earlier != nullptr ? earlier - edits_.data() : edits_.size());
   if (earlier == nullptr) {
     if (!edits_.empty()) edited_.emplace(edit.id_key, edits_.size());
     edits_.push_back(std::move(edit));
@@ -398,12 +415,13 @@ Sequenced Draft::Submit(const Feed* feed) {
   if (piece_writer != nullptr && sequenced.verdict == Verdict::kAccepted)
     piece_writer->Committed(sequenced.position);
   reads_.clear();
+  staged_.clear();
   edits_.clear();
   superseded_.clear();
   edited_.clear();
   claims_.clear();
   sessions_.clear();
-  bytes_ = 0;
+  bytes_ = entry_bytes_ = 0;
   return sequenced;
 }
 

@@ -38,7 +38,7 @@ class Draft {
   // Of each edit's larger version, since apply must take the old one out of every index. Index
   // entries count instead if they are far larger.
   size_t bytes() const { return bytes_; }
-  size_t weight() const { return Weight(bytes_, edits_.size()); }
+  size_t weight() const { return Weight(bytes_ + entry_bytes_, edits_.size()); }
 
   // Makes the reads of these, which follow at once, wait for memory together.
   void Prefetch(std::span<const std::string> id_keys,
@@ -50,6 +50,9 @@ class Draft {
   bool FindsIdsBy(const collation::Collator* collator) const;
   // If so, this gives the key of the stored _id that equals `id` under it.
   std::optional<std::string> FindId(bson::Value id);
+  bool HasComplete(const catalog::Index& index) const {
+    return collection_ != nullptr && collection_->CompleteIndex(index.id) != nullptr;
+  }
   // The key of the _id of the document that has this key of a unique index. Throws as Stage does.
   std::optional<std::string> FindHolder(const Claim& claim);
 
@@ -57,6 +60,9 @@ class Draft {
   // Throws Wait if no member in reach has a unique index that they touch, or there is no room for a
   // long key. It asks for an index that this member lacks, as IndexLenders::Ask does.
   void Stage(std::span<Edit> edits);
+  // How many have been staged since the last Submit, and the newest version of each one's document.
+  size_t edits_staged() const { return staged_.size(); }
+  const Edit& StagedEdit(size_t number) const { return edits_[staged_[number]]; }
   // See Superseded. Its order must be given, as must that of every other edit.
   void StageSuperseded(Edit edit);
   // An empty value deletes.
@@ -100,6 +106,9 @@ class Draft {
   std::optional<std::string> Holder(const Claim& claim, std::string_view claimant,
                                     const Incoming& incoming, const IndexLenders::Answers& lent);
   IndexLenders::Answers Borrow(std::span<const Claim* const> claims);
+  std::optional<std::string> StoredHolder(const Claim& claim, const store::IndexView& index,
+                                          bool is_lookup,
+                                          absl::FunctionRef<bool(std::string_view)> holds) const;
   Edit* FindEdit(std::string_view id_key);
   void Merge(Edit&& edit);
   std::vector<const Edit*> EditsInOrder() const;
@@ -118,12 +127,14 @@ class Draft {
 
   absl::InlinedVector<Read, 2> reads_;
   absl::InlinedVector<Edit, 1> edits_;
+  absl::InlinedVector<uint32_t, 4> staged_;  // Places in edits_.
   std::vector<Edit> superseded_;
   // From _id key to its place in edits_, for all but the first, which is usually the only one.
   absl::flat_hash_map<std::string, size_t> edited_;
   absl::flat_hash_map<std::string, std::string> claims_;  // From slot to _id key.
   absl::InlinedVector<std::pair<std::string, std::string>, 1> sessions_;
   size_t bytes_ = 0;
+  size_t entry_bytes_ = 0;
   PieceWriter* piece_writer_ = nullptr;
   std::unique_ptr<Feed> feed_;
 

@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kBatchBytes = 256 << 10;
 constexpr size_t kBatchStatements = 512;
 constexpr int kOptimisticRounds = 3;
+constexpr int kMaxVainSearches = 4;  // In a row. Then the rest of a request takes selections.
 constexpr int kRestartsBeforeHold = 2;
 // Of the edits that the commit of pieces carries itself.
 constexpr size_t kMaxCommitWeight = 4 << 20;
@@ -335,19 +336,41 @@ bool Execution::List(Draft& draft, const Statement& statement, const StatementRe
   return true;
 }
 
-// Nothing if it needs one.
-std::optional<StatementResult> Execution::RunWithoutPlan(Draft& draft, const Action& action) const {
+// Nothing if it needs a Selection. `search` is made at first need.
+std::optional<StatementResult> Execution::RunBriefly(Draft& draft, const Action& action,
+                                                     std::optional<KeyedSearch>& search) {
   const bool collated = !action.collated_id().missing() && draft.FindsIdsBy(action.collator());
-  if (action.NeedsPlan() && !collated) return std::nullopt;
+  const bool by_id = collated || !action.NeedsPlan();
+  const std::optional<Claim> unique = by_id ? std::nullopt : UniqueKeyOf(action, draft);
+  if (!by_id && !unique) return RunByKey(draft, action, search);
   if (was_outrun_) draft.Follow();
-  const auto found = collated ? draft.FindId(action.collated_id()) : std::nullopt;
-  if (const auto& id_key = collated ? found : action.id_key()) {
+  const auto found = unique     ? draft.FindHolder(*unique)
+                     : collated ? draft.FindId(action.collated_id())
+                                : std::nullopt;
+  if (const auto& id_key = unique || collated ? found : action.id_key()) {
     if (auto result = RunOn(draft, action, *id_key)) return result;
   }
   return RunUnmatched(draft, action);
 }
 
-// Runs of statements that name their _id share an entry. One that needs a plan has its own.
+// Only a Selection can outlast rivals or run as a job, and one statement gains nothing from this.
+std::optional<StatementResult> Execution::RunByKey(Draft& draft, const Action& action,
+                                                   std::optional<KeyedSearch>& search) {
+  if (!search) {
+    const size_t left = request_.statements.size() - outcome_.results.size();
+    if (std::min(left, batch_limit_) < 2 || vain_searches_ >= kMaxVainSearches || was_outrun_ ||
+        request_.may_run_as_job || in_large_pool_ || !draft.basis().rules ||
+        !KeyedSearch::Suits(action)) {
+      return std::nullopt;
+    }
+    search.emplace(draft, services_.sequencer, action);
+  }
+  std::optional<StatementResult> result = search->Run(action, operation_);
+  vain_searches_ = result ? 0 : vain_searches_ + 1;
+  return result;
+}
+
+// Runs of statements that name their documents by a key share an entry. Any other has its own.
 // Returns whether it has left its work in the `offered` draft.
 bool Execution::Step(Draft* offered) {
   if (request_.may_run_as_job && turn_.digests.empty()) TakeTurn();
@@ -363,6 +386,7 @@ bool Execution::Step(Draft* offered) {
   }
   if (TakeRemembered(draft)) return false;
   std::vector<StatementResult> results;
+  std::optional<KeyedSearch> search;
   size_t error_bytes = 0;
   for (size_t number = outcome_.results.size(); number < request_.statements.size(); ++number) {
     std::unique_ptr<Action> action;
@@ -373,7 +397,7 @@ bool Execution::Step(Draft* offered) {
       action->CheckBlocks(rules.get(), draft.basis().snapshot->catalog(), request_.ns);
       if (action->statement().multi) AwaitTurn(draft, action->statement());
       if (action->Creates() && !draft.basis().rules) throw MissingCollection{};
-      result = RunWithoutPlan(draft, *action);
+      result = RunBriefly(draft, *action, search);
     };
     std::optional<Error> error = services_.RefusalOf(request_.verb);
     if (!error) error = StatementErrorOf(evaluate);
@@ -383,6 +407,7 @@ bool Execution::Step(Draft* offered) {
     }
     if (!result && results.empty()) {
       if (draft.borrows()) return false;
+      search.reset();
       searches_ = true;
       if (in_batch_pool_) throw TooLongForInline{};
       NotePlannedUnder(rules);
@@ -394,10 +419,10 @@ bool Execution::Step(Draft* offered) {
     const bool stop =
         List(draft, request_.statements[number], *result) || (request_.ordered && result->error);
     results.push_back(std::move(*result));
-    if (stop || Fills(draft.bytes() + error_bytes, results.size())) break;
+    if (stop || Fills(draft, error_bytes, results.size())) break;
   }
   if (!draft.borrows() || !draft.has_effects() || draft.weight() >= Pacer::kShortEntry) {
-    Submit(draft, std::move(results));
+    Submit(draft, std::move(results), search ? &search->feed() : nullptr);
     return false;
   }
   StageResults(draft, results);
@@ -407,9 +432,9 @@ bool Execution::Step(Draft* offered) {
   return true;
 }
 
-bool Execution::Fills(size_t bytes, size_t statements) const {
-  return statements >= batch_limit_ || bytes >= kBatchBytes ||
-         (Weight(bytes, statements) >= Pacer::kShortEntry && services_.small_requests.Recent());
+bool Execution::Fills(const Draft& draft, size_t error_bytes, size_t statements) const {
+  return statements >= batch_limit_ || draft.bytes() + error_bytes >= kBatchBytes ||
+         (draft.weight() + error_bytes >= Pacer::kShortEntry && services_.small_requests.Recent());
 }
 
 void Execution::Keep(std::vector<StatementResult> results) {

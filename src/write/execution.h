@@ -10,6 +10,7 @@
 #include <memory>
 #include <optional>
 
+#include "write/keyed_search.h"
 #include "write/resumable.h"
 #include "write/selection.h"
 #include "write/sessions/sessions.h"
@@ -61,13 +62,16 @@ class Execution final : public Resumable {
   void StepWithPermit();
   bool Advance(Draft* offered);
   bool Step(Draft* offered);
-  std::optional<StatementResult> RunWithoutPlan(Draft& draft, const Action& action) const;
+  std::optional<StatementResult> RunBriefly(Draft& draft, const Action& action,
+                                            std::optional<KeyedSearch>& search);
+  std::optional<StatementResult> RunByKey(Draft& draft, const Action& action,
+                                          std::optional<KeyedSearch>& search);
   uint64_t TurnDigest(const Statement& statement) const;
   void TakeTurn();
   void AwaitTurn(const Draft& draft, const Statement& statement);
   bool List(Draft& draft, const Statement& statement, const StatementResult& result);
   std::unique_ptr<Action> Parse(size_t number, const Rules* rules);
-  bool Fills(size_t bytes, size_t statements) const;
+  bool Fills(const Draft& draft, size_t error_bytes, size_t statements) const;
   void CheckRoomInReply(const std::vector<StatementResult>& results) const;
   void Keep(std::vector<StatementResult> results);
   void StageResults(Draft& draft, std::span<const StatementResult> results) const;
@@ -111,6 +115,7 @@ class Execution final : public Resumable {
   std::optional<Pacer> pacer_;      // Once the request has shown itself to be large.
   size_t unpaced_weight_ = 0;
   bool searches_ = false;  // One of its statements has needed a plan.
+  int vain_searches_ = 0;
   bool in_batch_pool_ = false;
   bool in_large_pool_ = false;
   bool was_outrun_ = false;  // Then its drafts follow.

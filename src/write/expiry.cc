@@ -1,5 +1,6 @@
 #include "write/expiry.h"
 
+#include <deque>
 #include <future>
 
 #include "base/logging.h"
@@ -17,10 +18,11 @@ namespace underway::write {
 namespace {
 
 constexpr auto kPassInterval = std::chrono::seconds(1);
-// One batch is in flight at a time, so expiry goes no faster than the set commits.
-constexpr size_t kBatchDocuments = 500;
+// A round asks for the time, so members far apart get through one batch in each round trip.
+constexpr size_t kBatchDocuments = 2000;
+constexpr size_t kBatchesInFlight = 4;
 constexpr size_t kBatchBytes = 4 << 20;
-// For a collection that a statement holds. The other collections wait meanwhile.
+// For a collection that a statement holds. The other collections may wait meanwhile.
 constexpr auto kLongestHold = std::chrono::milliseconds(500);
 
 metrics::Counter expired("underway_expired_documents_total", "Documents that TTL indexes deleted.");
@@ -57,9 +59,19 @@ class Expiry {
     do {
       Round(stop);
     } while (!resume_at_.empty() && !stop.stop_requested());
+    while (!in_flight_.empty()) EndOldest();
   }
 
  private:
+  // A batch that the writer has. It borrows all this until its outcome has come.
+  struct Deletion {
+    std::string ns;
+    catalog::IndexId index = 0;
+    std::vector<bson::Document> filters;
+    Operation operation;
+    std::future<Outcome> outcome;
+  };
+
   // One batch for each index, so that a long backlog in one delays no other. Those without a
   // backlog are looked at once in each interval.
   void Round(const std::stop_token& stop) {
@@ -85,12 +97,11 @@ class Expiry {
         try {
           if (!held) held = HeldCollectionIds(*store_.Current());
           if (std::ranges::binary_search(*held, definition->id)) continue;
-          Delete(definition, index.spec,
+          Delete(definition, index,
                  Choose(*definition, index, *reached_ms,
                         behind == backlog.end() ? "" : behind->second));
         } catch (const Error& error) {
-          resume_at_.erase(index.id);
-          LogInfo("documents of {} expire later: {}", ns, error.what());
+          PutOff(ns, index.id, error);
         }
       }
     }
@@ -141,35 +152,52 @@ class Expiry {
   }
 
   void Delete(const std::shared_ptr<const catalog::Collection>& definition,
-              const catalog::IndexSpec& spec, const std::vector<bson::Document>& filters) {
+              const catalog::Index& index, std::vector<bson::Document> filters) {
     if (filters.empty()) return;
     const runtime::Task::Suspension writes;
+    if (in_flight_.size() == kBatchesInFlight) EndOldest();
+    Deletion& deletion = *in_flight_.emplace_back(
+        std::make_shared<Deletion>(definition->ns, index.id, std::move(filters)));
     Request request{.ns = definition->ns,
                     .verb = Verb::kDelete,
                     .ordered = false,
                     .longest_wait = kLongestHold,
                     .only_under = definition};
-    for (const bson::Document& filter : filters) {
+    for (const bson::Document& filter : deletion.filters) {
       request.statements.push_back({.filter = filter["filter"].AsView(),
-                                    .collation = collation::SpecOf(spec.collator),
+                                    .collation = collation::SpecOf(index.spec.collator),
                                     .guard = filter["guard"].AsView()});
     }
-    Operation operation;
     const auto done = std::make_shared<std::promise<Outcome>>();
-    writer_.Write(std::move(request), operation,
+    deletion.outcome = done->get_future();
+    writer_.Write(std::move(request), deletion.operation,
                   [done](Outcome outcome) { done->set_value(std::move(outcome)); });
-    const Outcome outcome = done->get_future().get();
+  }
+
+  void EndOldest() {
+    const std::shared_ptr<Deletion> deletion = std::move(in_flight_.front());
+    in_flight_.pop_front();
+    const Outcome outcome = deletion->outcome.get();
     for (const StatementResult& result : outcome.results) expired.Add(result.matched);
-    if (outcome.overloaded) Fail(Code::kOperationFailed, "too many writes are waiting");
-    if (outcome.error && outcome.error->code() != Code::kConflictingOperationInProgress) {
-      throw Error(*outcome.error);
+    if (outcome.overloaded) {
+      PutOff(deletion->ns, deletion->index,
+             {Code::kOperationFailed, "too many writes are waiting"});
+    } else if (outcome.error && outcome.error->code() != Code::kConflictingOperationInProgress) {
+      PutOff(deletion->ns, deletion->index, *outcome.error);
     }
+  }
+
+  // Until the next pass.
+  void PutOff(const std::string& ns, catalog::IndexId index, const Error& error) {
+    resume_at_.erase(index);
+    LogInfo("documents of {} expire later: {}", ns, error.what());
   }
 
   store::Store& store_;
   replica::Replica& replica_;
   Writer& writer_;
   std::map<catalog::IndexId, std::string> resume_at_;  // Of the indexes with a backlog.
+  std::deque<std::shared_ptr<Deletion>> in_flight_;
   Deadline next_pass_;
   BlockLimits block_limits_;
 };

@@ -38,6 +38,13 @@ void Prefetch(const Draft& draft, std::span<const std::shared_ptr<Execution>> wr
   draft.Prefetch(id_keys, session_keys);
 }
 
+// By its _id or a unique key. If it does not, the lane only costs it a second parse.
+bool MayNameOne(const Statement& statement) {
+  const auto [name, value] = statement.filter.front();
+  return name == "_id" || (statement.sort.empty() && !value.missing() &&
+                           !value.is(bson::Type::kDocument) && !value.is(bson::Type::kArray));
+}
+
 // What the writes of an entry have in common.
 auto TargetOf(const std::shared_ptr<Execution>& write) {
   return std::tuple(&write->services(), write->term(), std::string_view(write->request().ns));
@@ -58,9 +65,9 @@ bool TryOpen(std::optional<Draft>& draft, const Execution& write) try {
 Lane* Lane::For(const Request& request) {
   if (runtime::EventLoop::Current() == nullptr || request.statements.size() != 1) return nullptr;
   const Statement& statement = request.statements.front();
-  const bool by_id = request.verb == Verb::kInsert || statement.filter.front().name == "_id";
   thread_local const auto lane = std::make_shared<Lane>();
-  return by_id && !statement.multi ? lane.get() : nullptr;
+  return (request.verb == Verb::kInsert || MayNameOne(statement)) && !statement.multi ? lane.get()
+                                                                                      : nullptr;
 }
 
 void Lane::Add(std::shared_ptr<Execution> write) {

@@ -72,6 +72,36 @@ void Layer::Set(Family family, std::string_view base, std::string_view key,
   item.value = value;
   indexes_[static_cast<size_t>(family)].insert_or_assign(item.key, &item);
   bytes_ += kItemBytes;
+  if (value) SplitDeadRun(family, item.key);
+}
+
+void Layer::SplitDeadRun(Family family, std::string_view key) {
+  auto& runs = dead_runs_[static_cast<size_t>(family)];
+  const auto around = runs.lower_bound(key);
+  if (around == runs.end() || key < around->second) return;
+  const DeadRun run{around->second, around->first};
+  runs.erase(around);
+  const auto item = index(family).find(key);
+  if (run.first < key) runs.emplace(std::prev(item)->first, run.first);
+  if (key < run.last) runs.emplace(run.last, std::next(item)->first);
+}
+
+std::optional<Layer::DeadRun> Layer::DeadRunAround(Family family, std::string_view key) const {
+  const std::lock_guard lock(runs_mutex_);
+  const auto& runs = dead_runs_[static_cast<size_t>(family)];
+  const auto around = runs.lower_bound(key);
+  if (around == runs.end() || key < around->second) return std::nullopt;
+  return DeadRun{around->second, around->first};
+}
+
+void Layer::NoteDeadRun(Family family, DeadRun run) const {
+  const std::lock_guard lock(runs_mutex_);
+  auto& runs = dead_runs_[static_cast<size_t>(family)];
+  for (auto met = runs.lower_bound(run.first); met != runs.end() && met->second <= run.last;
+       met = runs.erase(met)) {
+    run = {std::min(run.first, met->second), std::max(run.last, met->first)};
+  }
+  runs.emplace(run.last, run.first);
 }
 
 void Layer::Withdraw(size_t first, size_t end) {

@@ -68,6 +68,15 @@ class Layer {
   // Null unless the layer decides this key's value in that snapshot.
   const Item* Find(Family family, std::string_view key, Epoch snapshot) const;
   const Index& index(Family family) const { return indexes_[static_cast<size_t>(family)]; }
+  // Of a branch, whose base never changes: deleted keys between which it shows none.
+  struct DeadRun {
+    std::string_view first;
+    std::string_view last;
+  };
+  // Both from any thread. A run's keys must be those of its items.
+  std::optional<DeadRun> DeadRunAround(Family family, std::string_view key) const;
+  void NoteDeadRun(Family family, DeadRun run) const;
+
   // From any thread of the step that writes the key, before it does.
   void Retire(Family family, std::string_view key, Epoch step) const;
   // The first item that no step has retired, or null.
@@ -81,6 +90,7 @@ class Layer {
 
  private:
   std::string_view Copy(std::string_view first, std::string_view second);
+  void SplitDeadRun(Family family, std::string_view key);
   bool IsKept(std::string_view bytes) const;
 
   std::weak_ptr<const Database> database_;
@@ -95,6 +105,9 @@ class Layer {
   uint64_t bytes_ = 0;
   size_t settled_ = 0;
   mutable std::mutex huge_mutex_;
+  mutable std::mutex runs_mutex_;  // Guards the next among readers. The thread that fills has none.
+  // From last key to first. They do not overlap.
+  mutable std::array<absl::btree_map<std::string_view, std::string_view>, kFamilyCount> dead_runs_;
 };
 
 }  // namespace underway::store

@@ -9,11 +9,20 @@ namespace {
 
 using rocksdb::Slice;
 
+// Stepping over fewer deleted keys costs less than a seek.
+constexpr uint64_t kLeastDeadRun = 8;
+
 class LayerIterator : public rocksdb::Iterator {
  public:
-  LayerIterator(std::unique_ptr<Iterator> base, const Layer::Index& index, Epoch snapshot,
-                const rocksdb::ReadOptions& options)
-      : base_(std::move(base)), index_(index), snapshot_(snapshot), options_(options) {}
+  LayerIterator(std::unique_ptr<Iterator> base, const Layer& layer, Family family, Epoch snapshot,
+                const rocksdb::ReadOptions& options, bool keeps_runs)
+      : base_(std::move(base)),
+        layer_(layer),
+        family_(family),
+        index_(layer.index(family)),
+        snapshot_(snapshot),
+        options_(options),
+        keeps_runs_(keeps_runs) {}
 
   bool Valid() const override { return !gave_up_ && (shown_ != nullptr || base_->Valid()); }
   Slice key() const override { return shown_ != nullptr ? shown_->key : base_->key(); }
@@ -41,6 +50,13 @@ class LayerIterator : public rocksdb::Iterator {
   void Prev() override { Move(false); }
 
  private:
+  // Deleted items, in the order met.
+  struct Passed {
+    uint64_t count = 0;
+    std::string_view first;
+    std::string_view last;
+  };
+
   std::string_view Lower() const { return options_.iterate_lower_bound->ToStringView(); }
   std::string_view Upper() const { return options_.iterate_upper_bound->ToStringView(); }
 
@@ -58,30 +74,59 @@ class LayerIterator : public rocksdb::Iterator {
     Choose();
   }
 
-  // Leaves the base past any key that the layer decides.
   void Choose() {
+    const Passed passed = PassDeleted();
+    if (!keeps_runs_ || passed.count < kLeastDeadRun) return;
+    layer_.NoteDeadRun(family_,
+                       {std::min(passed.first, passed.last), std::max(passed.first, passed.last)});
+  }
+
+  // Goes past the run that is known around `key`, if any. Returns the last key passed.
+  std::string_view PassDeadRun(std::string_view key) {
+    const std::optional<Layer::DeadRun> run = layer_.DeadRunAround(family_, key);
+    if (!run || !base_->status().ok()) return key;
+    const std::string_view end = forward_ ? run->last : run->first;
+    if (end == key || (forward_ ? end >= Upper() : end < Lower())) return key;
+    forward_ ? base_->Seek(end) : base_->SeekForPrev(end);
+    if (base_->Valid() && base_->key() == end) MoveBase();
+    at_ = forward_ ? index_.upper_bound(end) : index_.lower_bound(end);
+    return end;
+  }
+
+  // Leaves the base past any key that the layer decides.
+  Passed PassDeleted() {
+    Passed passed;
     shown_ = nullptr;
     gave_up_ = false;
     for (uint64_t skipped = 1; base_->Valid() || base_->status().ok(); ++skipped) {
       const Layer::Item* item = Ahead();
-      if (item == nullptr) return;
+      if (item == nullptr) break;
       const int order = base_->Valid() ? base_->key().compare(item->key) : forward_ ? 1 : -1;
-      if (forward_ ? order < 0 : order > 0) return;
+      if (forward_ ? order < 0 : order > 0) break;
       forward_ ? ++at_ : --at_;
       if (item->ShowsAt(snapshot_)) {
         if (order == 0) MoveBase();
         shown_ = item->value ? item : nullptr;
-        if (!item->value) ++rocksdb::get_perf_context()->internal_delete_skipped_count;
+        if (!item->value) {
+          ++rocksdb::get_perf_context()->internal_delete_skipped_count;
+          if (passed.count++ == 0) passed.first = item->key;
+          const bool looks = keeps_runs_ && passed.count % kLeastDeadRun == 0;
+          passed.last = looks ? PassDeadRun(item->key) : item->key;
+        }
       }
       gave_up_ = shown_ == nullptr && skipped == options_.max_skippable_internal_keys;
-      if (shown_ != nullptr || gave_up_) return;
+      if (shown_ != nullptr || gave_up_) break;
     }
+    return passed;
   }
 
   const std::unique_ptr<Iterator> base_;
+  const Layer& layer_;
+  const Family family_;
   const Layer::Index& index_;
   const Epoch snapshot_;
   const rocksdb::ReadOptions& options_;
+  const bool keeps_runs_;
   bool forward_ = true;
   bool gave_up_ = false;
   Layer::Index::const_iterator at_;
@@ -92,9 +137,10 @@ class LayerIterator : public rocksdb::Iterator {
 
 std::unique_ptr<rocksdb::Iterator> OverLayer(std::unique_ptr<rocksdb::Iterator> base,
                                              const Layer& layer, Family family, Epoch snapshot,
-                                             const rocksdb::ReadOptions& options) {
+                                             const rocksdb::ReadOptions& options, bool of_branch) {
   if (layer.index(family).empty()) return base;
-  return std::make_unique<LayerIterator>(std::move(base), layer.index(family), snapshot, options);
+  return std::make_unique<LayerIterator>(std::move(base), layer, family, snapshot, options,
+                                         of_branch && !options.table_filter);
 }
 
 }  // namespace underway::store

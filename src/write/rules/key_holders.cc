@@ -97,7 +97,9 @@ KeyHolders ReadHolders(Reader& in) {
 std::optional<std::string> FirstHolder(const store::CollectionView& collection,
                                        const store::IndexView& index, std::string_view key,
                                        absl::FunctionRef<bool(std::string_view id_key)> accepts) {
-  if (!store::MayHoldKey(collection.snapshot(), index, key)) return std::nullopt;
+  if (!store::MayHoldKey(collection.snapshot(), index, key) ||
+      !store::LikelyHolder(collection.snapshot(), index, key))
+    return std::nullopt;
   store::Record holder;
   for (auto cursor = collection.ScanIndex(index, store::KeyRange::Within(key)); cursor.Valid();
        cursor.Next()) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -64,6 +65,7 @@ class Rules {
   bool KeysOutlast(const bson::Overlay& overlay) const;
 
   const catalog::Collection& collection() const { return *collection_; }
+  std::span<const Rule> all() const { return rules_; }
   // Of the unique index on _id that a collection with a default collation has, or else null.
   const Rule* IdRule() const;
   const Validator& validator() const { return validator_; }

@@ -115,8 +115,9 @@ size_t Pacer::EntryWeight() const {
 
 bool Pacer::TryEnter() {
   const std::lock_guard lock(all_.mutex_);
-  if (granted_) return true;
   const bool yields = !hurried_ && all_.services_.small_requests.Recent();
+  // Its grant may have lapsed while it waited for a thread, and others may have used the room.
+  if (granted_) return granted_ = !all_.window_.IsFull(yields);
   if (all_.order_.waiting() != 0 && !hurried_) return false;
   return granted_ = all_.window_.TryGrant(Clock::now(), yields);
 }

@@ -62,6 +62,7 @@ class Window {
   void OnApplied(Clock::time_point now, const Entry& entry);
   void OnLost(const Entry& entry) { in_flight_ -= entry.weight; }
 
+  bool IsFull(bool yields) const { return in_flight_ >= Size(yields); }
   bool has_grants() const { return !grants_.empty(); }
 
  private:
@@ -116,7 +117,7 @@ class Pacer : runtime::FairOrder::Member {
   void RequireRoom();
   // The same, but blocks until then.
   void Enter();
-  // Runs `then` once TryEnter will pass, or with the error of an entry that did not commit. That
+  // Runs `then` once it is its turn, or with the error of an entry that did not commit. That
   // must keep the Pacer alive.
   void Await(Done then);
   void Logged(Term term, Position position, size_t weight);

@@ -5,6 +5,8 @@ import socket
 import struct
 
 import bson
+import pytest
+from metered import Metered
 
 
 def open_stream(shop, session):
@@ -44,3 +46,31 @@ def test_large_events_wait_while_unread_replies_fill_the_buffers(make_set):
     events = [first or patient.next(), patient.next()]
     assert [event["documentKey"]["_id"] for event in events] == [0, 1]
     patient.close()
+
+
+@pytest.mark.parametrize("lookup", [None, "updateLookup"])
+def test_filtered_streams_pass_over_the_events_of_a_large_statement(make_set, lookup):
+    member = Metered(make_set)
+    invoices = member.client.shop.invoices
+    invoices.insert_many({"_id": i, "firm": i % 100} for i in range(20_000))
+
+    def watch(firm, **options):
+        where = {"fullDocument.firm": firm} if lookup else {"documentKey._id": {"$in": ids(firm)}}
+        return invoices.watch([{"$match": where}], full_document=lookup, **options)
+
+    def ids(firm):
+        return list(range(firm, 20_000, 100 if lookup else 500))
+
+    streams = [watch(firm) for firm in range(40)]
+    invoices.update_many({}, {"$set": {"paid": True}})
+    assert member["large_commits_total"] == 1
+    for firm, stream in enumerate(streams):
+        events = [stream.next() for _ in ids(firm)]
+        assert [event["documentKey"]["_id"] for event in events] == ids(firm)
+        stream.close()
+    assert member["stream_events_examined_total"] < 4 * 20_000
+    # Its tokens are those of a stream that passes over nothing.
+    with invoices.watch(resume_after=events[20]["_id"]) as whole:
+        assert whole.next()["documentKey"]["_id"] == ids(firm)[20] + 1
+    with watch(firm, resume_after=events[20]["_id"]) as resumed:
+        assert [resumed.next() for _ in events[21:]] == events[21:]

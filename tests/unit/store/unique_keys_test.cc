@@ -17,7 +17,9 @@ class UniqueKeysTest : public StoreTest {
   }
 
   bool MayHold(const std::shared_ptr<const Snapshot>& snapshot, int firm) const {
-    return MayHoldKey(*snapshot, *snapshot->Find(kNs)->CompleteIndex(index_), IntKey(firm));
+    const IndexView& index = *snapshot->Find(kNs)->CompleteIndex(index_);
+    return MayHoldKey(*snapshot, index, IntKey(firm)) &&
+           LikelyHolder(*snapshot, index, IntKey(firm));
   }
 
   catalog::IndexId index_ = 0;
