@@ -43,6 +43,13 @@ class Block {
     TakeKey(shared, added);
     return Take(value_size);
   }
+  // Whether there is a next entry, and its key without the tag plainly differs from this one's.
+  bool NextHasOtherKey() const {
+    if (end_ - at_ < 5 || ((at_[0] | at_[1] | (at_[2] & at_[3])) & 0x80) != 0) return false;
+    const size_t shared = static_cast<uint8_t>(at_[0]);
+    if (shared + at_[1] != key_.size()) return true;
+    return shared + kTagBytes < key_.size() && at_[at_[2] & 0x80 ? 4 : 3] != key()[shared];
+  }
   // In an index, whose values have no length and may be deltas.
   Handle NextHandle();
 

@@ -26,6 +26,15 @@ class TableFile {
   // Versions of one key come newest first.
   bool valid() const { return valid_; }
   void Next();
+  // As Next, but only to another key of the same block. False if that is not what plainly follows.
+  bool NextInBlock() {
+    if (!data_.NextHasOtherKey()) return false;
+    value_ = data_.NextValue();
+    deleted_ = sst::IsTombstone(data_.key());
+    return true;
+  }
+  // At or above every key of this block.
+  std::string_view block_bound() const { return LastKey(index_); }
   // To the first key at or after `key`, unless it is already past that.
   void SkipTo(std::string_view key);
   std::string_view key() const {

@@ -59,7 +59,23 @@ class Level::Input : public ScanInput {
   }
 
   bool Advance() override {
-    if (group_ != nullptr) Pass(key_);
+    // Most stored rows follow another in a block that is within the limit, and need no comparison.
+    bool stepped = false;
+    if (block_is_clear_) ReportingDamage([&] { stepped = rows_->NextInBlock(); });
+    if (stepped) {
+      if (rows_->sequence() <= bounds_.sequence && !rows_->is_overlay()) {
+        key_ = rows_->key();
+        deleted_ = rows_->deleted();
+        return true;
+      }
+    } else if (block_is_clear_ || group_ != nullptr) {
+      Pass(key_);
+    }
+    return AdvanceByKey();
+  }
+
+  [[gnu::noinline]] bool AdvanceByKey() {
+    block_is_clear_ = false;
     group_ = nullptr;
     end_row_ = 0;
     bool found = false;
@@ -102,6 +118,7 @@ class Level::Input : public ScanInput {
         from_.assign(key_);
       } else {
         Pass(key_);
+        block_is_clear_ = CompareBytes(rows.block_bound(), limit_.view()) < 0;
       }
       return true;
     }
@@ -184,6 +201,8 @@ class Level::Input : public ScanInput {
   std::optional<engine::TableFile> rows_;
   bool reads_rows_ = false;
   ByteBuffer limit_;
+  // It shows a whole row of `rows_`, whose block lies below the limit. `from_` may lag behind.
+  bool block_is_clear_ = false;
   int64_t table_rows_ = 0;
 };
 
