@@ -67,6 +67,9 @@ class ValueCache {
   using Rename = absl::FunctionRef<std::string_view(std::string_view value, bool read)>;
   void RenameItems(size_t first_bucket, size_t end_bucket, std::string_view prefix, Epoch snapshot,
                    Renaming renaming, Rename rename);
+  // Shows copies of such items' values, and changes nothing.
+  using Visit = absl::FunctionRef<void(std::string_view value, bool read)>;
+  void VisitItems(size_t bucket, std::string_view prefix, Visit visit);
   size_t bucket_count() const;
 
   // Drops about this much of what was read least lately. One thread at a time may call it.

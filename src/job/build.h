@@ -126,6 +126,7 @@ class Builder {
   const SwitchTurn turn_;
   const SegmentFiles files_;
   const std::shared_ptr<void> postponement_ = store_.PostponeCompactions();
+  const Clock::time_point began_ = Clock::now();
   Saver saver_;
   Checkpoint state_;
   bool complete_ = false;

@@ -9,6 +9,10 @@ namespace {
 constexpr size_t kBucketsPerPart = 16;
 constexpr uint64_t kUnpackedPerStored = 2;  // Of ids.
 
+std::string BaseOf(const Target& target) {
+  return PrefixBytes(target.prefix) + static_cast<char>(Section::kData);
+}
+
 }  // namespace
 
 Warmer::Warmer(std::shared_ptr<const Snapshot> snapshot, const CollectionView& collection,
@@ -42,36 +46,46 @@ void Warmer::LoadTables(const std::function<bool()>& go_on) {
   }
 }
 
-bool Warmer::CopyHot(bool read_blocks) {
-  return Next(Renaming::kCopyRead, [&](bson::View document) {
-    if (!read_blocks) return;
+// Any document may be fetched, but only those that are read often tell where queries seek.
+bool Warmer::Rehearse() {
+  if (bucket_ == end_bucket_) return false;
+  const std::string base = BaseOf(collection_.layout().live.documents());
+  Record record;
+  const auto look_up = [&](std::string_view value, bool read) {
+    const bson::View document(value);
+    key_.Assign(*collection_.layout().next, document);
+    ++rehearsed_;
     auto cursor = cursors_.begin();
     for (const BoundTarget& bound : collection_.targets()) {
       if (bound.live) continue;
-      entries_.Clear();
-      if (!bound.function->IsTooCostly(document))
-        bound.function->Generate(document, key_, entries_);
-      if (entries_.size() > 0) cursor->Seek(entries_[0].key);
-      ++cursor;
+      Cursor& own = *cursor++;
+      const bool index = bound.target.kind == TargetKind::kIndex;
+      if ((index && !read) || bound.function->IsTooCostly(document)) continue;
+      bound.function->Generate(document, key_, entries_);
+      if (entries_.size() == 0) continue;
+      const std::string_view key = entries_[0].key;
+      index ? own.Seek(key) : void(snapshot_->Get(bound.target.prefix, key, record));
     }
-  });
+  };
+  // A part ends with its first documents, each of which may wait for the disk.
+  const size_t end = std::min(bucket_ + kBucketsPerPart, end_bucket_);
+  for (const uint64_t before = rehearsed_; bucket_ < end && rehearsed_ == before;) {
+    snapshot_->database_->values().VisitItems(bucket_++, base, look_up);
+  }
+  return true;
 }
 
-bool Warmer::MoveAll() {
-  return Next(Renaming::kMoveAll, [](bson::View /*document*/) {});
-}
+bool Warmer::CopyHot() { return Next(Renaming::kCopyRead); }
+bool Warmer::MoveAll() { return Next(Renaming::kMoveAll); }
 
-bool Warmer::Next(Renaming renaming, const std::function<void(bson::View)>& visit) {
+bool Warmer::Next(Renaming renaming) {
   // While a layer settles, the cache may hold a change under one copy's key and not the other's.
   if (snapshot_->layer_) return false;
   engine::ValueCache& cache = snapshot_->database_->values();
   const Copy& next = *collection_.layout().next;
-  const auto base = [](const Target& target) {
-    return PrefixBytes(target.prefix) + static_cast<char>(Section::kData);
-  };
-  const std::string old_base = base(collection_.layout().live.documents());
-  const std::string ids_base = next.format.version == 2 ? base(next.targets[1]) : "";
-  const std::string new_base = base(next.documents());
+  const std::string old_base = BaseOf(collection_.layout().live.documents());
+  const std::string ids_base = next.format.version == 2 ? BaseOf(next.targets[1]) : "";
+  const std::string new_base = BaseOf(next.documents());
   const Epoch epoch = snapshot_->epoch_;
   const size_t first = std::exchange(bucket_, std::min(bucket_ + kBucketsPerPart, end_bucket_));
   // These wait for the end of the part, so that misses of the processor's cache overlap.
@@ -85,7 +99,6 @@ bool Warmer::Next(Renaming renaming, const std::function<void(bson::View)>& visi
       first, bucket_, old_base, epoch, renaming, [&](std::string_view value, bool read) {
         const bson::View document(value);
         key_.Assign(next, document);
-        visit(document);
         if (!ids_base.empty() && (read || room_for_ids_)) {
           ids.push_back(
               {std::string(ids_base).append(key_.id()), std::string(key_.cluster()), read});

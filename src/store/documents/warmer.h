@@ -29,22 +29,26 @@ class Warmer {
 
   // Each takes the next part of the cache, and returns whether there is more.
 
-  // For before the switch: copies the documents that were read lately. With `read_blocks`, it also
-  // reads their places in every target, which may wait for the disk.
-  bool CopyHot(bool read_blocks);
+  // For before the switch: looks the cached documents up in the next copy, as requests will, and so
+  // brings their blocks into the kernel's cache. They come in random order.
+  bool Rehearse();
+  uint64_t rehearsed() const { return rehearsed_; }  // Documents.
+  // For just before it: copies the documents that were read lately.
+  bool CopyHot();
   // For after it: moves every document.
   bool MoveAll();
 
  private:
   using Renaming = engine::ValueCache::Renaming;
 
-  bool Next(Renaming renaming, const std::function<void(bson::View)>& visit);
+  bool Next(Renaming renaming);
 
   const std::shared_ptr<const Snapshot> snapshot_;
   const CollectionView& collection_;
   // Format 2 has a second item for each document, which is cheaper to miss than the document.
   bool room_for_ids_;
   size_t bucket_ = 0, end_bucket_ = 0;
+  uint64_t rehearsed_ = 0;
   DocumentKey key_;
   Entries entries_;
   std::vector<Cursor> cursors_;  // By target of the next copy.
