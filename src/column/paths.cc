@@ -5,9 +5,21 @@
 #include "base/short_bytes.h"
 
 namespace underway::column {
+namespace {
+
+// A zero byte follows the name.
+uint32_t TagOf(std::string_view name) {
+  return static_cast<uint32_t>(name.size()) * 11 + static_cast<uint8_t>(*name.data());
+}
+
+}  // namespace
 
 Paths::Paths(std::span<const std::string> paths) {
-  for (const std::string& path : paths) paths_.emplace_back(absl::StrSplit(path, '.'));
+  for (const std::string& path : paths) {
+    const Parts& parts = paths_.emplace_back(absl::StrSplit(path, '.'));
+    tag_bits_ |= uint64_t{1} << tags_.emplace_back(TagOf(parts[0])) % 64;
+    dotted_ |= parts.size() > 1;
+  }
 }
 
 Paths Paths::Whole() {
@@ -16,10 +28,10 @@ Paths Paths::Whole() {
   return paths;
 }
 
-Paths Paths::Checksums() {
-  Paths paths(std::span<const std::string>{});
-  paths.checksums_ = true;
-  return paths;
+Paths Paths::Checksums(std::span<const std::string> paths) {
+  Paths wanted(paths);
+  wanted.checksums_ = true;
+  return wanted;
 }
 
 bool Paths::Plain(bson::View document, std::span<PlainValue> out) const {
@@ -27,13 +39,20 @@ bool Paths::Plain(bson::View document, std::span<PlainValue> out) const {
   std::fill_n(out.begin(), count, PlainValue());
   size_t found = 0;
   uint32_t rank = 0;
+  bool nested = false;
   for (auto field = document.begin(); found < count && field != document.end(); ++field, ++rank) {
+    const uint32_t tag = TagOf(field->name);
+    if ((tag_bits_ >> tag % 64 & 1) == 0) continue;
     for (size_t i = 0; i < count; ++i) {
-      if (!SameBytes(field->name, paths_[i][0]) || !out[i].value.missing()) continue;
+      if (tags_[i] != tag || !SameBytes(field->name, paths_[i][0]) || !out[i].value.missing()) {
+        continue;
+      }
       out[i] = {field->value, rank};
+      nested |= field->value.is(bson::Type::kArray) || field->value.is(bson::Type::kDocument);
       ++found;
     }
   }
+  if (!dotted_) return !nested;
   for (size_t i = 0; i < count; ++i) {
     bson::Value& value = out[i].value;
     for (size_t part = 1; part < paths_[i].size() && !value.is(bson::Type::kArray); ++part) {

@@ -31,8 +31,8 @@ class Paths {
   explicit Paths(std::span<const std::string> paths);
   // Every part of every document. It has no paths.
   static Paths Whole();
-  // No paths, but a checksum of each document.
-  static Paths Checksums();
+  // Those paths, and a checksum of each document.
+  static Paths Checksums(std::span<const std::string> paths = {});
 
   bool whole() const { return whole_; }
   bool checksums() const { return checksums_; }
@@ -44,6 +44,9 @@ class Paths {
 
  private:
   std::vector<Parts> paths_;
+  std::vector<uint32_t> tags_;  // Of their first parts.
+  uint64_t tag_bits_ = 0;       // A bit for each, by which most other names are passed over.
+  bool dotted_ = false;
   bool whole_ = false;
   bool checksums_ = false;
 };

@@ -68,9 +68,9 @@ struct VerdictCheckpoint {
 // Sums over some entries of one target, which do not depend on their order.
 struct Digest {
   uint64_t count = 0;
-  uint64_t documents = 0;  // Their checksums.
-  // Checksums of the new documents' keys, which format 2's ids must also name. Of the old
-  // documents, the bytes by which they will grow, if that is measured.
+  uint64_t documents = 0;  // Their checksums. Of an index, the hashes that the documents call for.
+  // Checksums of the new documents' keys, which format 2's ids must also name, or of an index's
+  // entries. Of the old documents, the bytes by which they will grow, if that is measured.
   uint64_t keys = 0;
 
   bool operator==(const Digest&) const = default;
@@ -78,10 +78,11 @@ struct Digest {
 
 // Of the comparison of a migration's copies. It is kept with the snapshot that it speaks of.
 struct ComparisonCheckpoint {
-  std::vector<store::Prefix> targets;  // By slot: the old documents, the new, and any new ids.
-  RangeSet left;                       // Slots and keys.
-  std::vector<Digest> digests;         // By slot, of the rest.
-  store::Prefix deferral;              // The buffer of the one under which it began, if any.
+  std::vector<store::Prefix>
+      targets;    // By slot: the old documents, the new, any new ids, and the new indexes.
+  RangeSet left;  // Slots and keys.
+  std::vector<Digest> digests;  // By slot, of the rest.
+  store::Prefix deferral;       // The buffer of the one under which it began, if any.
 
   uint64_t compared() const;  // Entries.
 };

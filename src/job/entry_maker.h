@@ -4,15 +4,18 @@
 //
 //   char* Reserve(size_t bytes)                        as in SortBuffer
 //   void Commit(size_t key, size_t value, Fields)      likewise. An entry may come twice
+//   void Add(PaddedKey, string_view value, Fields)     in place of both
 //   bool full()
 //   void AddMultikey(size_t slot, uint32_t fields)
 //   void Release()                                     give back what a large document took
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <ranges>
 #include <string>
 #include <vector>
 
@@ -53,7 +56,7 @@ class EntryMaker {
 
   // Returns the size of the document, if it had to look at that.
   size_t Make(store::DocumentScan& scan, auto& sink) {
-    if (cached_) return MakeWithReference(scan.key(), scan.document(), sink);
+    if (targets_.new_copy) return MakeForCopy(scan, sink);
     const bool plain = scan.group() == nullptr && !values_.empty() && scan.Plain(values_);
     size_t bytes = 0;
     for (Slot& slot : slots_) {
@@ -95,10 +98,11 @@ class EntryMaker {
   }
 
  private:
+  static constexpr size_t kMostShortBytes = 2048;
+
   struct Slot {
     uint8_t number;
     const store::TargetFunction& function;
-    bool in_order;  // Whether entries with equal index keys come in order.
     std::optional<store::PlainEntry> plain;
     std::span<column::PlainValue> values;  // Within `values_`.
   };
@@ -192,20 +196,70 @@ class EntryMaker {
     if (entries.bytes() >= large_.least_bytes) sink.Release();
   }
 
-  size_t MakeWithReference(std::string_view old_key, bson::View document, auto& sink) {
-    cached_->Prefetch(old_key);
-    AssignKey(old_key, document);
-    for (const Slot& slot : std::span(slots_).subspan(1)) Make(slot, document, sink);
-    slots_[0].function.Generate(document, key_, entries_);
-    store::Entry entry = entries_[0];
-    if (cached_->Has(old_key)) {
-      reference_.assign(old_key);
-      reference_.push_back(kReferenceEnd);
-      entry.value = reference_.view();
+  // One walk over the document finds the values of its new key and of every plain index.
+  size_t MakeForCopy(store::DocumentScan& scan, auto& sink) {
+    if (cached_) cached_->Prefetch(scan.key());
+    const bool plain =
+        own_paths_ ? own_paths_->Plain(scan.document(), values_) : scan.Plain(values_);
+    if (!plain || !AssignPlainKey(scan.key())) AssignKey(scan.key(), scan.document());
+    // The documents come last, which gives the cache time to answer.
+    for (Slot& slot : std::views::reverse(slots_)) {
+      if (!MakeShortEntry(slot, scan, plain, sink)) Make(slot, scan.document(), sink);
     }
-    Put(slots_[0], entry, sink);
-    if (entries_.multikey() != 0) sink.AddMultikey(0, entries_.multikey());
-    return document.bytes().size();
+    return own_paths_ ? scan.document().bytes().size() : 0;
+  }
+
+  // False if it takes the target's own definition.
+  [[gnu::always_inline]] bool MakeShortEntry(Slot& slot, store::DocumentScan& scan, bool plain,
+                                             auto& sink) {
+    if (key_.bytes().size() > kMostShortBytes / 2) return false;
+    char* const at = entry_.data();
+    at[0] = static_cast<char>(slot.number);
+    at[1] = static_cast<char>(store::Section::kData);
+    sort::Fields fields;
+    const auto add = [&](const char* end, std::string_view value) __attribute__((always_inline)) {
+      const PaddedKey key{{at, end}};
+      sink.Add(key, value, key.size() <= sort::Fields::kMostKeyBytes ? fields : sort::Fields());
+      return true;
+    };
+    if (slot.function.kind() == store::TargetKind::kIds) {
+      fields.SetEnd(0, sort::kHeadBytes + (ids_ascend_ ? 0 : key_.id().size()));
+      return add(CopyBytes(at + sort::kHeadBytes, key_.id()), key_.cluster());
+    }
+    if (slot.function.kind() == store::TargetKind::kDocuments) {
+      if (!plain && key_.cluster() == store::ArrayClusterKey()) return false;
+      AddKeyFields(fields, 0, sort::kHeadBytes);
+      const bool refers = cached_ && cached_->Has(scan.key());
+      return add(CopyBytes(at + sort::kHeadBytes, key_.bytes()),
+                 refers ? Reference(scan.key()) : scan.document().bytes());
+    }
+    if (!plain || !slot.plain ||
+        1 + store::PlainEntry::MostBytes(slot.values, key_.bytes()) > kMostShortBytes) {
+      return false;
+    }
+    const index::PartialFilter* partial = slot.function.generator()->partial();
+    if (slot.plain->LeavesOut(slot.values) || (partial && !partial->Matches(scan.document()))) {
+      return true;
+    }
+    const store::PlainEntry::Sizes sizes =
+        slot.plain->Write(slot.values, key_.bytes(), slot.plain->Hint(slot.values), at + 1,
+                          [&](size_t i, size_t end) { fields.SetEnd(i, 1 + end); });
+    AddKeyFields(fields, slot.values.size(), 1 + sizes.key - key_.bytes().size());
+    add(at + 1 + sizes.key, {at + 1 + sizes.key, sizes.value});
+    AddMarks(slot, slot.plain->Marks(slot.values), sink);
+    return true;
+  }
+
+  // In a new copy, the document key that begins at `begin` is part of the order.
+  void AddKeyFields(sort::Fields& fields, size_t next, size_t begin) const {
+    if (!key_.cluster().empty()) fields.SetEnd(next++, begin + key_.cluster().size());
+    if (!ids_ascend_) fields.SetEnd(next, begin + key_.bytes().size());
+  }
+
+  std::string_view Reference(std::string_view old_key) {
+    reference_.assign(old_key);
+    reference_.push_back(kReferenceEnd);
+    return reference_.view();
   }
 
   [[gnu::always_inline]] void Put(const Slot& slot, const store::Entry& entry, auto& sink) const {
@@ -223,7 +277,9 @@ class EntryMaker {
 
   void AssignKey(std::string_view key, bson::View document) {
     targets_.new_copy ? key_.Assign(*targets_.new_copy, document) : key_.Assign(key, 0);
+    ids_ascend_ = key.size() == key_.id().size();
   }
+  bool AssignPlainKey(std::string_view old_key);
   sort::Fields FieldsOf(const Slot& slot, std::string_view key) const;
 
   const Targets& targets_;
@@ -234,6 +290,11 @@ class EntryMaker {
   store::ColumnExpansion expansion_;
   store::DocumentKey key_;
   store::Entries entries_;
+
+  // For a new copy.
+  std::optional<column::Paths> own_paths_;  // Those of `values_`, if the scan has none.
+  bool ids_ascend_ = true;                  // The scan's keys are ids alone.
+  std::array<char, kMostShortBytes + kPaddingBytes> entry_{};
   std::optional<store::CachedDocuments> cached_;
   ByteBuffer reference_;
 };

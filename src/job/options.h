@@ -32,8 +32,9 @@ struct Options {
   std::function<bool()> is_copied = [] { return false; };
   // With none, each build scans alone. It must outlive the jobs.
   Exchange* exchange = nullptr;
-  // A smaller migration is merged and drained in one slice. See store::Slice.
-  int64_t least_sliced_bytes = 256 << 20;
+  // A smaller migration is merged whole, and then catches up as a build does. Slices (store::Slice)
+  // keep the side buffers of a long merge small, but all workers wait for each one's drain.
+  int64_t least_sliced_bytes = int64_t{32} << 30;
   // A migration's scan is pipelined (scan.h) only on a limited disk, unless this is set. It gains
   // nothing on any other, so it is for tests. See journal/design/upkeep-beside-jobs.md.
   bool always_pipelines = false;

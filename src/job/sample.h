@@ -44,6 +44,10 @@ class Sample {
     void Commit(size_t key_size, size_t value_size, sort::Fields /*fields*/) {
       entries_.push_back(Checksum({entry_.data(), key_size + value_size}, key_size));
     }
+    void Add(PaddedKey key, std::string_view value, sort::Fields fields) {
+      CopyBytes(CopyBytes(Reserve(key.size() + value.size()), key.bytes), value);
+      Commit(key.size(), value.size(), fields);
+    }
     void AddMultikey(size_t slot, uint32_t fields) { value_ += slot << 32 | fields; }
     static bool full() { return false; }
     void Release() { std::string().swap(entry_); }

@@ -182,6 +182,12 @@ class Scanner {
   void Commit(size_t key_size, size_t value_size, sort::Fields fields) {
     buffer_.Commit(key_size, value_size, fields);
   }
+  [[gnu::always_inline]] void Add(PaddedKey key, std::string_view value, sort::Fields fields) {
+    if (buffer_.full()) [[unlikely]] {
+      Release();
+    }
+    buffer_.Add(key, value, fields);
+  }
   bool full() const { return buffer_.full(); }
   void AddMultikey(size_t slot, uint32_t fields) {
     for (uint32_t bits = fields & ~multikey_[slot]; bits != 0; bits &= bits - 1) {

@@ -17,6 +17,8 @@ constexpr uint64_t kRepeat = 0;
 constexpr uint64_t kExhausted = ~kReaderMask;
 constexpr uint64_t kMostWords = 0xfffd;  // Keys that share more have equal codes.
 constexpr size_t kPrefetchBytes = 48;
+constexpr size_t kLineBytes = 64;
+constexpr size_t kMostPrefetchBytes = 1024;
 constexpr size_t kSamplesPerPart = 64;
 constexpr size_t kMostSampledSegments = 512;
 
@@ -109,6 +111,11 @@ uint64_t RunReader::FirstOfNextBlock() {
   at_ = at + added + value_size;
   // Many runs take turns, more than the processor can follow.
   __builtin_prefetch(at_ + kPrefetchBytes);
+  // The next value is probably as long.
+  for (size_t ahead = kLineBytes; ahead < std::min(value_size, kMostPrefetchBytes);
+       ahead += kLineBytes) {
+    __builtin_prefetch(at_ + kPrefetchBytes + ahead);
+  }
   return Code(kept, kept + added, word);
 }
 

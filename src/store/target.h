@@ -148,6 +148,7 @@ class TargetFunction {
   bool IsTooCostly(bson::View document) const {
     return CollationWork(document) > index::kMaxCollationWork;
   }
+  TargetKind kind() const { return kind_; }
   // Null unless it is an index.
   const index::KeyGenerator* generator() const { return generator_.get(); }
 

@@ -1,6 +1,7 @@
 #include "job/migration/digest.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/logging.h"
 #include "job/migration/copy_size.h"
@@ -12,7 +13,7 @@ namespace {
 constexpr int64_t kLeastPieceDocuments = 50'000;
 constexpr int64_t kPiecesPerThread = 8;
 constexpr char kData = static_cast<char>(store::Section::kData);
-constexpr size_t kOldSlot = 0, kNewSlot = 1, kIdsSlot = 2;
+constexpr size_t kOldSlot = 0, kNewSlot = 1;
 // Such a collection is read again sooner than a durable snapshot is taken, which lists every table.
 constexpr int64_t kMostSmallDocuments = 1000;
 constexpr int64_t kMostSmallBytes = 1 << 20;
@@ -24,11 +25,23 @@ void AddDocument(Digest& digest, size_t slot, std::string_view key, uint32_t che
 }
 
 void AddId(Digest& digest, std::string_view id_key, std::string_view cluster_key) {
-  ByteBuffer key;
+  thread_local ByteBuffer key;
   key.assign(cluster_key);
   key.append(id_key);
   ++digest.count;
   digest.keys += Checksum(key.view());
+}
+
+void AddIndexEntry(Digest& digest, std::string_view key, std::string_view value) {
+  ++digest.count;
+  digest.keys += EntryHash(key, value);
+}
+
+// Their entries are still in the tables, though their documents are gone.
+bool HasLeftovers(store::Store& store) {
+  bool has = false;
+  store.Run([&](store::Step& step) { has = step.has_leftovers(); });
+  return has;
 }
 
 }  // namespace
@@ -46,14 +59,21 @@ Comparison::Comparison(const Environment& env, catalog::CollectionId id) : env_(
   if (both) state_.targets.push_back(layout.next->documents().prefix);
   if (both && layout.next->format.version == 2)
     state_.targets.push_back(layout.next->targets[1].prefix);
+  first_index_ = state_.targets.size();
+  for (size_t i = 0; both && i < layout.next->targets.size(); ++i) {
+    const store::Target& target = layout.next->targets[i];
+    if (target.kind == store::TargetKind::kIndex) state_.targets.push_back(target.prefix);
+  }
   if (!deferral_ && collection.count() <= kMostSmallDocuments &&
       collection.bytes() <= kMostSmallBytes) {
+    BindIndexes(collection);
     ReadAtOnce(*current);
     return;
   }
+  const bool resumed = Resume();
   Cut(collection);  // First, since on a slow disk it would age the checkpoint.
-  if (!Resume()) {
-    snapshot_ = store::DurableSnapshot::Take(env.store, id, state_.targets);
+  if (!resumed) {
+    TakeSnapshot();
     env.progress.Checkpointed();
     state_.left = RangeSet({SlotRange(0).begin, SlotRange(state_.targets.size()).begin});
     state_.digests.resize(state_.targets.size());
@@ -61,11 +81,39 @@ Comparison::Comparison(const Environment& env, catalog::CollectionId id) : env_(
   const uint64_t entries = deferral_ ? deferral_->documents * (state_.targets.size() - 1)
                                      : collection.count() * state_.targets.size();
   if (both) env.progress.BeginComparison(entries, state_.compared());
+  BindIndexes(collection);
   if (state_.left.empty()) return;
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
-    sources_.emplace_back(
-        *snapshot_, state_.targets[slot],
-        slot == kIdsSlot || !both ? column::Paths::Whole() : column::Paths::Checksums());
+    sources_.emplace_back(*snapshot_, state_.targets[slot],
+                          slot > kNewSlot || !both ? column::Paths::Whole()
+                          : slot == kNewSlot       ? paths_
+                                                   : column::Paths::Checksums());
+  }
+}
+
+void Comparison::TakeSnapshot() {
+  const bool had_leftovers = HasLeftovers(env_.store);
+  snapshot_ = store::DurableSnapshot::Take(env_.store, id_, state_.targets);
+  if (state_.targets.size() == first_index_ || !(had_leftovers || HasLeftovers(env_.store))) return;
+  LogWarning("the indexes of {} are not compared, since a large delete is under way", ns_);
+  state_.targets.resize(first_index_);
+}
+
+void Comparison::BindIndexes(const store::CollectionView& collection) {
+  for (const store::Prefix index : std::span(state_.targets).subspan(first_index_)) {
+    const store::BoundTarget* bound = collection.FindTarget(index);
+    indexes_.functions.push_back(bound != nullptr ? bound->function : nullptr);
+  }
+  const std::optional<std::vector<std::string>> paths = indexes_.Paths();
+  paths_ = paths ? column::Paths::Checksums(*paths) : column::Paths::Whole();
+}
+
+// Multikey entries are never deleted, so the latest state serves for them.
+void Comparison::AddExpected(const IndexSums& sums) {
+  const std::shared_ptr<const store::Snapshot> current = env_.store.Current();
+  for (size_t slot = first_index_; const IndexSums::Sum& sum : sums.sums()) {
+    const bool marked = HasMultikey(*current, state_.targets[slot], sum.multikey);
+    state_.digests[slot++].documents += sum.hashes + (marked ? 0 : 1);
   }
 }
 
@@ -75,19 +123,30 @@ void Comparison::ReadAtOnce(const store::Snapshot& snapshot) {
     Digest& digest = state_.digests.emplace_back();
     for (auto entry = snapshot.Scan(state_.targets[slot], data); entry.Valid(); entry.Next()) {
       const std::string_view key = entry.key().substr(1);
-      slot == kIdsSlot
-          ? AddId(digest, key, entry.value())
-          : AddDocument(digest, slot, key, static_cast<uint32_t>(Checksum(entry.value())));
+      if (slot <= kNewSlot) {
+        AddDocument(digest, slot, key, static_cast<uint32_t>(Checksum(entry.value())));
+      } else {
+        (slot < first_index_ ? AddId : AddIndexEntry)(digest, key, entry.value());
+      }
     }
   }
+  if (indexes_.functions.empty()) return;
+  IndexSums sums(indexes_, paths_, large_keys_);
+  const store::DocumentSource source(snapshot, state_.targets[kNewSlot], paths_);
+  for (store::DocumentScan scan(source, {}); scan.Valid(); scan.Next()) sums.Add(scan);
+  AddExpected(sums);
 }
 
 bool Comparison::Resume() {
   snapshot_ = store::DurableSnapshot::Open(env_.store, id_);
   std::optional<ComparisonCheckpoint> saved;
   if (snapshot_) saved = DecodeComparison(snapshot_->Note());
-  if (!saved || saved->targets != state_.targets || saved->deferral != state_.deferral)
+  // Indexes may have been dropped since. A new one ends the comparison.
+  const auto documents_and_ids = std::views::take(static_cast<ptrdiff_t>(first_index_));
+  if (!saved || saved->deferral != state_.deferral ||
+      !std::ranges::equal(saved->targets | documents_and_ids, state_.targets | documents_and_ids)) {
     return false;
+  }
   state_ = std::move(*saved);
   LogInfo("the comparison of the copies of {} resumes after {} entries", ns_, state_.compared());
   return true;
@@ -134,12 +193,18 @@ void Comparison::Read(Round& round, Range piece, std::vector<Digest>& digests) {
       digests.size() == 1 ? env_.store.Current() : nullptr;
   std::optional<GrowthMeter> meter;
   if (current) meter.emplace(FindCollection(*current, id_));
+  std::optional<IndexSums> sums;
+  if (slot == kNewSlot && !indexes_.functions.empty()) sums.emplace(indexes_, paths_, large_keys_);
   for (store::DocumentScan scan(sources_[slot], sort::EntryRange(piece)); scan.Valid();
        scan.Next()) {
-    slot == kIdsSlot ? AddId(digest, scan.key(), scan.document().bytes())
-                     : AddDocument(digest, slot, scan.key(), scan.checksum());
+    if (slot <= kNewSlot) {
+      AddDocument(digest, slot, scan.key(), scan.checksum());
+    } else {
+      (slot < first_index_ ? AddId : AddIndexEntry)(digest, scan.key(), scan.document().bytes());
+    }
+    const size_t bytes = sums ? sums->Add(scan) : 0;
     if (meter) meter->Add(scan.document());
-    if (!stride.Step(meter ? scan.document().bytes().size() : 0)) {
+    if (!stride.Step(meter ? scan.document().bytes().size() : bytes)) {
       piece.end = piece.begin[0] + Successor(scan.key());
       break;
     }
@@ -150,6 +215,7 @@ void Comparison::Read(Round& round, Range piece, std::vector<Digest>& digests) {
     digests[slot].count += digest.count;
     digests[slot].documents += digest.documents;
     digests[slot].keys += digest.keys;
+    if (sums) AddExpected(*sums);
     for (const auto& [index, rests] : sum.rests) {
       rests_[index].plain += rests.plain;
       rests_[index].compressed += rests.compressed;
@@ -169,13 +235,27 @@ void Comparison::Judge() const {
     old = {documents, deferral_->checksums};
   }
   const Digest& copy = state_.digests[kNewSlot];
-  const Digest& ids = state_.digests.back();
+  const Digest& ids = state_.digests[first_index_ - 1];
   if (old.count != copy.count || old.documents != copy.documents || ids.count != copy.count ||
       ids.keys != copy.keys) {
     Fail(Code::kDataCorruptionDetected,
          "the new copy of {} differs from the old one, and is discarded: it has {} documents and "
          "{} ids for {}",
          ns_, copy.count, ids.count, old.count);
+  }
+  JudgeIndexes();
+}
+
+void Comparison::JudgeIndexes() const {
+  const std::shared_ptr<const store::Snapshot> current = env_.store.Current();
+  const store::CollectionView& collection = FindCollection(*current, id_);
+  for (size_t slot = first_index_; slot < state_.targets.size(); ++slot) {
+    const store::BoundTarget* bound = collection.FindTarget(state_.targets[slot]);
+    const Digest& digest = state_.digests[slot];
+    if (bound == nullptr || digest.keys == digest.documents) continue;
+    Fail(Code::kDataCorruptionDetected,
+         "the new copy of {} is discarded, since its index {} differs from its documents", ns_,
+         collection.definition().FindIndex(bound->target.index)->spec.name);
   }
 }
 

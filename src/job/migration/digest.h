@@ -1,5 +1,6 @@
 // Compares a migration's two copies at one snapshot, by sums of hashes that do not depend on the
 // order of the documents. It reads each document's checksum from the column files where it can.
+// The new copy's ids and indexes are compared with its documents (index_sums.h).
 //
 // The copies are in different orders, so no part of one can be compared with a part of the other,
 // and sums from two snapshots do not add up. So the snapshot is durable, with the sums beside it.
@@ -13,6 +14,7 @@
 
 #include "job/checkpoint.h"
 #include "job/migration/copy_size.h"
+#include "job/migration/index_sums.h"
 #include "job/round.h"
 #include "store/documents/document_scan.h"
 #include "store/files/durable_snapshot.h"
@@ -27,18 +29,25 @@ class Comparison {
   Comparison(const Environment& env, catalog::CollectionId id);
 
   // One round and its checkpoint. False once it has ended, and then it throws
-  // kDataCorruptionDetected unless both copies hold the same documents.
+  // kDataCorruptionDetected unless both copies hold the same documents, and the new ids and indexes
+  // are theirs.
   bool Advance();
   uint64_t old_checksums() const { return state_.digests.front().documents; }
   // Of a pass over the old copy alone. See copy_size.h.
   GrowthMeter::Sum growth() const { return {state_.digests.front().keys, rests_}; }
 
  private:
+  static constexpr size_t kLargeKeyBytes = 1 << 20;
+
   void ReadAtOnce(const store::Snapshot& snapshot);
   bool Resume();
+  void TakeSnapshot();
+  void BindIndexes(const store::CollectionView& collection);
+  void AddExpected(const IndexSums& sums);
   void Cut(const store::CollectionView& collection);
   void Read(Round& round, Range piece, std::vector<Digest>& digests);
   void Judge() const;
+  void JudgeIndexes() const;
 
   const Environment& env_;
   const catalog::CollectionId id_;
@@ -46,6 +55,10 @@ class Comparison {
   std::optional<store::Deferral> deferral_;
   std::unique_ptr<store::DurableSnapshot> snapshot_;  // Null for a small collection.
   ComparisonCheckpoint state_;
+  size_t first_index_ = 0;                            // Its slot.
+  Targets indexes_;                                   // From that slot on.
+  column::Paths paths_ = column::Paths::Checksums();  // Of the new documents.
+  LargeKeys large_keys_{kLargeKeyBytes};
   std::deque<store::DocumentSource> sources_;  // By slot.
   std::vector<std::string> cuts_;
   std::map<store::Prefix, GrowthMeter::Sum::Rests> rests_;  // No checkpoint keeps them.

@@ -1,6 +1,7 @@
 // Migrations beside builds, and the comparison before a switch.
 #include <fstream>
 
+#include "bson/json.h"
 #include "unit/job/fixture.h"
 
 namespace underway::job {
@@ -40,7 +41,7 @@ class MigrationTest : public JobTest, public testing::WithParamInterface<bool> {
     const store::Cursor first = snapshot->Scan(prefix, {"\3", ""});
     ASSERT_TRUE(first.Valid());
     std::string value(first.value());
-    if (!add) value[value.size() - 2] ^= 1;
+    if (!add) value[std::max<size_t>(value.size(), 2) - 2] ^= 1;
     store::TableWriter table(store(), prefix);
     table.Add(std::string(first.key()) + (add ? "+" : ""), value);
     table.Finish();
@@ -202,9 +203,10 @@ TEST_P(MigrationTest, AnAbortLeavesTheBuildBesideItAlone) {
 }
 
 void MigrationTest::ExpectSpoiledCopiesDiscarded() {
+  Build(tags_);
   Build(note_);  // Its merge follows that of the others.
   StartMigration(To());
-  const size_t slots = GetParam() ? 2 : 1;
+  const size_t slots = GetParam() ? 3 : 2;
   for (size_t fault = 0; fault < 2 * slots; ++fault) {
     do {
       ASSERT_TRUE(Advance());
@@ -223,10 +225,70 @@ void MigrationTest::ExpectSpoiledCopiesDiscarded() {
   }
   Finish();
   EXPECT_EQ(Layout().live.format, To());
-  ExpectExact(1);
+  ExpectExact(2);
 }
 
 TEST_P(MigrationTest, ACopyThatDiffersIsDiscardedAndMadeAgain) { ExpectSpoiledCopiesDiscarded(); }
+
+TEST_P(MigrationTest, AnIndexThatLostAnEntryOrAMultikeyMarkIsDiscarded) {
+  Build(tags_);
+  Build(note_);
+  StartMigration(To());
+  const size_t slot = GetParam() ? 2 : 1;
+  for (const store::Section section : {store::Section::kData, store::Section::kMultikey}) {
+    do {
+      ASSERT_TRUE(Advance());
+    } while (!Merged(slot));
+    const store::Prefix index = Layout().next->targets.at(slot).prefix;
+    store().Run([](store::Step&) {});
+    const auto snapshot = db_->Current();
+    const store::Cursor first = snapshot->Scan(index, {{static_cast<char>(section)}, ""});
+    ASSERT_EQ(first.key()[0], static_cast<char>(section));
+    store::TableWriter table(store(), index, store::TableWriter::Holds::kChanges);
+    table.Delete(first.key());
+    table.Finish();
+    store().Ingest({&table, 1});
+    const auto finish = [&] {
+      while (Advance()) continue;  // A write would put the mark again.
+    };
+    EXPECT_THAT(finish, testing::ThrowsMessage<Error>(HasSubstr("index tags differs")));
+    builder_.reset();
+  }
+  Finish();
+  ExpectExact(2);
+}
+
+// Each takes another way to its entries, or has other fields to be sorted by.
+TEST_P(MigrationTest, OddValuesAndIndexesOfEveryKindAreCopiedExactly) {
+  const std::vector<std::string> values = {"null",
+                                           "-3",
+                                           "2.5",
+                                           R"({"$numberLong": "4"})",
+                                           R"("a\u0000b")",
+                                           "[]",
+                                           "[1, 1, 2]",
+                                           R"({"a": 1})",
+                                           '"' + std::string(300, 'x') + '"',
+                                           '"' + std::string(1500, 'y') + '"'};
+  for (size_t i = 0; i < values.size() * values.size(); ++i) {
+    const bson::Document document = bson::FromJson(fmt::format(
+        R"({{"note": {}, "_id": {}, "firm": {}, "in": {{"a": {}}}}})",
+        i % 3 == 0 ? "null" : R"("two words")", id_limit_ + i, values[i % values.size()],
+        i % 10 == 6 || i % 10 == 5 ? "1" : values[i / values.size()]));
+    model_[id_limit_ + static_cast<int>(i)] = document.bytes();
+    db_->Put(kNs, {document});
+  }
+  std::vector<catalog::IndexSpec> specs = {
+      Spec("firm", R"({"firm": -1})"), Spec("dotted", R"({"in.a": 1, "firm": 1})"),
+      Spec("five", R"({"note": 1, "x": 1, "firm": 1, "y": -1, "serial": -1})"),
+      Spec("sparse", R"({"serial": 1})"), tags_};
+  specs[3].sparse = true;
+  for (const catalog::IndexSpec& spec : specs) Build(spec);
+  StartMigration(To());
+  Finish();
+  EXPECT_EQ(Layout().live.format, To());
+  ExpectExact(specs.size());
+}
 
 class SmallMigrationTest : public MigrationTest {
  protected:

@@ -133,6 +133,35 @@ TEST(SortBuffer, PackedFieldsSortAsTheirBytesDo) {
   }
 }
 
+TEST(SortBuffer, LanesKeepEveryValueWithItsKey) {
+  std::mt19937 random(7);
+  SortBuffer buffer(4 << 20);
+  // The first fill teaches it the ranges of the second. The third has other keys, and overflows.
+  for (const size_t bytes : {1 << 20, 3 << 20, 6 << 20}) {
+    std::map<std::string, std::string> expected;
+    size_t added = 0;
+    while (added < bytes) {
+      const std::string key = fmt::format("{}\3{}{}", static_cast<char>(random() % 11),
+                                          bytes > 4 << 20 ? "" : "same", random());
+      const std::string value = RandomBytes(random() % (random() % 50 == 0 ? 5000 : 300));
+      if (!expected.emplace(key, value).second) continue;
+      LastKey padded;
+      padded.Set(key);
+      buffer.Add(padded.padded(), value, {});
+      added += key.size() + value.size();
+    }
+    EXPECT_GE(buffer.bytes(), added);
+    EXPECT_LE(buffer.bytes(), added + 12 * expected.size());
+    auto next = expected.begin();
+    buffer.Drain([&](PaddedKey key, std::string_view value) {
+      ASSERT_NE(next, expected.end());
+      ASSERT_TRUE(key.bytes == next->first && value == next->second);
+      ++next;
+    });
+    EXPECT_EQ(next, expected.end());
+  }
+}
+
 TEST(ScanBuffers, FitEachRoundAndAreShedInParts) {
   constexpr uint64_t kMiB = 1 << 20;
   ScanBuffers buffers;
