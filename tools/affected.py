@@ -36,6 +36,7 @@ SUBJECTS = {
     "src/job": JOBS,
     "src/job/migration": "migrations",
     "src/log": "replication disks recovery",
+    "src/fleet": "cli mirrors monitoring",
     "src/mirror": "mirrors",
     "src/project": "queries",
     "src/query": "queries writes",

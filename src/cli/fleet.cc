@@ -289,11 +289,7 @@ struct ControlJobs : FleetOptions {
 
   // So that it neither begins another set after a pause, nor goes on after an abort.
   bool SteerRollout(Client& client) const try {
-    for (fleet::Trial& trial :
-         action == "abort" ? fleet::ReadMarks(client).trials : std::vector<fleet::Trial>()) {
-      trial.run.clear();
-      Save(client, trial);
-    }
+    if (action == "abort") fleet::AbortRuns(client);
     fleet::SetPaused(client, action == "pause");
     return true;
   } catch (const Error& error) {

@@ -62,7 +62,9 @@ void SetWatcher::WatchSchema(const std::stop_token& stop) {
       may = error.code() != Code::kUnauthorized;  // Each refusal is a line of the audit log.
     }
   };
+  Clock::duration took{};
   do {
+    const Clock::time_point began = Clock::now();
     std::shared_ptr<const fleet::Schema> schema;
     std::string rollout;
     ask(may_read_schema, [&] {
@@ -72,7 +74,8 @@ void SetWatcher::WatchSchema(const std::stop_token& stop) {
     const std::lock_guard lock(mutex_);
     schema_ = std::move(schema);
     rollout_ = std::move(rollout);
-  } while (Sleep(stop, kSchemaInterval));
+    if (schema_) took = Clock::now() - began;  // It grows with the number of collections.
+  } while (Sleep(stop, std::clamp<Clock::duration>(20 * took, kSchemaInterval, kHistory)));
 }
 
 std::shared_ptr<const fleet::Schema> SetWatcher::schema() const {

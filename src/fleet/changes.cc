@@ -23,6 +23,10 @@ bool SameFilter(const IndexSpec& a, const IndexSpec& b) {
              : !a.partial_filter && !b.partial_filter;
 }
 
+bool RefusesDuplicates(const Index& index) {
+  return index.committed && (index.spec.unique || index.prepared);
+}
+
 // Whether `other` refuses every duplicate that `unique` does.
 bool Implies(const IndexSpec& other, const IndexSpec& unique) {
   const auto is_shared = [&](const bson::Element& field) {
@@ -101,7 +105,7 @@ class IndexDiff {
 
   // Replacements come one by one, so one of them cannot count on another. Drops come after all.
   bool LosesUniqueness(const Index& old, bool after_replacements) const {
-    return old.committed && old.spec.unique && std::ranges::none_of(wanted_, [&](const auto& each) {
+    return RefusesDuplicates(old) && std::ranges::none_of(wanted_, [&](const auto& each) {
              const auto& [name, other] = each;
              const auto present = present_.indexes.find(name);
              const bool in_time = after_replacements || name == old.spec.name ||
@@ -119,7 +123,7 @@ class IndexDiff {
                     .goal = fmt::format("{} no index {}", ns_, old.spec.name),
                     .old = old.spec,
                     .loses_uniqueness = clears
-                                            ? old.spec.unique
+                                            ? RefusesDuplicates(old)
                                             : kind == Kind::kDrop &&
                                                   LosesUniqueness(old, /*after_replacements=*/true),
                     .drops_visible = (clears || kind == Kind::kDrop) && !old.spec.hidden});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/coding.h"
 #include "bson/record.h"
 
 namespace underway::fleet {
@@ -59,10 +60,7 @@ std::string Marks::Describe() const {
     if (!stop.settled) return fmt::format("stopped by harm to {}: {}", stop.set, stop.reason);
   }
   if (trials.empty()) return paused ? "paused" : "";
-  const std::string_view state = trials[0].run.empty() ? "aborted"
-                                 : paused              ? "paused"
-                                                       : "unfinished";
-  return fmt::format("{}: {}", state, trials[0].name);
+  return fmt::format("{}: {}", paused ? "paused" : "unfinished", trials[0].name);
 }
 
 Marks ReadMarks(Client& client) {
@@ -73,6 +71,7 @@ Marks ReadMarks(Client& client) {
       using bson::record::Get;
       if (!mark["trial"].missing()) marks.trials.push_back(Get<Trial>(Field(mark, "trial")));
       if (!mark["stop"].missing()) marks.stops.push_back(Get<Stop>(Field(mark, "stop")));
+      if (!mark["abort"].missing()) marks.abort = Get<std::string>(Field(mark, "abort"));
       marks.paused = marks.paused || IsTruthy(mark["paused"]);
     });
   });
@@ -87,6 +86,8 @@ void Forget(Client& client, const Trial& trial) {
 }
 
 void Forget(Client& client, const Stop& stop) { Delete(client, "stop", stop.id); }
+
+void AbortRuns(Client& client) { Put(client, "abort", "latest", Hex(RandomBytes(8))); }
 
 void SetPaused(Client& client, bool paused) {
   paused ? Put(client, "paused", "all", true) : Delete(client, "paused", "all");

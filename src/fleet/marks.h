@@ -17,7 +17,7 @@ using Goals = std::set<std::string>;  // See Change::goal.
 // From before a set's first change until it has passed its soak. After harm it stays.
 struct Trial {
   std::string name;  // Of the intent.
-  std::string run;   // The one run that may go on with it. Empty after an abort.
+  std::string run;   // The one run that may go on with it.
   Goals goals;
   std::set<std::string> touched;  // Namespaces.
   std::string before;             // The schema that those had, as a file would give it.
@@ -41,6 +41,7 @@ struct Marks {
   std::vector<Trial> trials;
   std::vector<Stop> stops;
   bool paused = false;  // The set's first change waits.
+  std::string abort;    // A run ends if it sees this change.
 };
 
 Marks ReadMarks(client::Client& client);
@@ -49,5 +50,7 @@ void Save(client::Client& client, const Stop& stop);
 void Forget(client::Client& client, const Trial& trial);
 void Forget(client::Client& client, const Stop& stop);
 void SetPaused(client::Client& client, bool paused);
+// Ends every run that has seen the set.
+void AbortRuns(client::Client& client);
 
 }  // namespace underway::fleet

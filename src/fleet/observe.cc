@@ -37,7 +37,8 @@ bson::Document IndexStatisticsCommand(const Namespace& ns) {
 
 // The leader lists an index before its successor.
 void AddIndex(bson::View row, const Jobs& jobs, Collection& collection) {
-  Index index{index::ParseSpec(bson::ToDocument(Field(row, "spec")), true)};
+  const bson::View spec = bson::ToDocument(Field(row, "spec"));
+  Index index{.spec = index::ParseSpec(spec, true), .prepared = IsTruthy(spec["prepareUnique"])};
   if (index.spec.name == "_id_") return;
   const int64_t id = bson::ExactInteger(row["jobId"]).value_or(0);
   const auto job = jobs.find(id);

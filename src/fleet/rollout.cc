@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bson/json.h"
 #include "fleet/schema_file.h"
 
 namespace underway::fleet {
@@ -98,7 +99,7 @@ Assessment Assess(const Wish& wish, const Schema& present, const Trial* earlier)
   Schema before = present;
   if (earlier != nullptr) {
     result.trial = *earlier;
-    CopyParts(ParseSchema(earlier->before), earlier->touched, before);
+    CopyParts(FromOwnDocument(bson::FromJson(earlier->before)), earlier->touched, before);
     // What a trial has added was never accepted, so the way back needs no consent.
     for (Change& change : result.pending) {
       if (!change.old || Has(before, change.ns, *change.old)) continue;

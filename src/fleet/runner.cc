@@ -162,6 +162,7 @@ class Worker {
     } catch (const Error& error) {
       GiveUpRecords(error);
     }
+    CheckAbort(marks_);
     assessment_ = Assess(intent_.wish, schema, marks_.Find(intent_.name));
     report_.changes = Texts(assessment_.pending);
   }
@@ -297,15 +298,21 @@ class Worker {
     return Stage::kStopped;
   }
 
-  // Throws unless the trial is still this run's.
+  // Throws unless the set is in reach, and its trial is still this run's.
   Marks CheckTrial() {
+    client_->Leader();
     if (!on_trial_) return {};
     Marks marks = ReadMarks(*client_);
+    CheckAbort(marks);
     const Trial* trial = marks.Find(intent_.name);
-    if (trial != nullptr && trial->run == run_.id) return marks;
-    Fail(Code::kInterrupted, "{}",
-         trial != nullptr && trial->run.empty() ? "the roll-out was aborted"
-                                                : "another run has taken over");
+    if (trial == nullptr || trial->run != run_.id)
+      Fail(Code::kInterrupted, "another run has taken over");
+    return marks;
+  }
+
+  void CheckAbort(const Marks& marks) {
+    if (!last_abort_) last_abort_ = marks.abort;
+    if (last_abort_ != marks.abort) Fail(Code::kInterrupted, "the roll-out was aborted");
   }
 
   // A failure that has left the set as it was leaves no unfinished roll-out either.
@@ -341,6 +348,7 @@ class Worker {
   Marks marks_;                 // As of the last Observe, like the next.
   Assessment assessment_;
   bool records_ = !intent_.name.empty();
+  std::optional<std::string> last_abort_;  // As the run first saw it.
   bool on_trial_ = false;
   bool overrides_brake_ = false;
   std::optional<bson::Document> arrivals_;  // As its work began, if the user may read them.

@@ -41,13 +41,14 @@ void CheckOption(const Element& option) {
 
 class Reader {
  public:
-  explicit Reader(const std::function<void(const Path&)>& at) : at_(at) {}
+  Reader(std::function<void(const Path&)> at, bool checks) : at_(std::move(at)), checks_(checks) {}
 
   Schema Read(bson::View document) {
     Each(document, [&](const Element& part) {
       if (part.name != "collections" && part.name != "views") Unknown(part, "collections, views");
       Each(bson::ToDocument(part), [&](const Element& each) {
-        const std::string ns = CheckedName(each.name);
+        const std::string ns(each.name);
+        if (checks_) CheckName(ns);
         if (part.name == "views") {
           schema_.views[ns] = ReadView(bson::ToDocument(each));
         } else {
@@ -75,8 +76,7 @@ class Reader {
     Fail(Code::kBadValue, R"("{}" is none of {})", field.name, known);
   }
 
-  std::string CheckedName(std::string_view name) const {
-    const std::string ns(name);
+  void CheckName(const std::string& ns) const {
     if (ns.find('.') == std::string::npos) {
       Fail(Code::kInvalidNamespace, R"("{}" must be DATABASE.COLLECTION)", ns);
     }
@@ -87,7 +87,6 @@ class Reader {
     if (schema_.collections.contains(ns) || schema_.views.contains(ns)) {
       Fail(Code::kBadValue, "{} is both a collection and a view", ns);
     }
-    return ns;
   }
 
   bson::Document ReadView(bson::View fields) {
@@ -119,7 +118,7 @@ class Reader {
       } else if (field.name == "collation") {
         collection.collator = collation::Parse(bson::ToDocument(field));
       } else if (!ResetOptions()[field.name].missing()) {
-        CheckOption(field);
+        if (checks_) CheckOption(field);
       } else if (field.name != "indexes") {
         std::string known = "indexes, storageFormat, clusterBy, collation";
         for (const Element& option : ResetOptions()) known += fmt::format(", {}", option.name);
@@ -154,7 +153,8 @@ class Reader {
     collection.indexes[spec.name] = {spec};
   }
 
-  const std::function<void(const Path&)>& at_;
+  const std::function<void(const Path&)> at_;
+  const bool checks_;
   Path path_;
   Schema schema_;
 };
@@ -250,7 +250,11 @@ bson::Document ToDocument(const Schema& schema) {
 }
 
 Schema FromDocument(bson::View document, const std::function<void(const Path&)>& at) {
-  return Reader(at).Read(document);
+  return Reader(at, /*checks=*/true).Read(document);
+}
+
+Schema FromOwnDocument(bson::View document) {
+  return Reader([](const Path&) {}, /*checks=*/false).Read(document);
 }
 
 }  // namespace underway::fleet

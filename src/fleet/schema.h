@@ -16,6 +16,7 @@ struct Index {
   catalog::IndexSpec spec;
   int64_t job = 0;        // Its build, while some voter is still at it.
   bool committed = true;  // Otherwise no query can have used it.
+  bool prepared = false;  // It is not unique yet, but refuses new duplicates.
 };
 
 struct Collection {
@@ -54,5 +55,7 @@ bson::Document ToDocument(const Schema& schema);
 // Throws what it refuses. `at` is first told the names and positions that lead to each part.
 using Path = std::vector<std::string>;
 Schema FromDocument(bson::View document, const std::function<void(const Path&)>& at);
+// For what ToDocument has made of a set's schema, which need not be what a file may ask for.
+Schema FromOwnDocument(bson::View document);
 
 }  // namespace underway::fleet

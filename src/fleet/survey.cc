@@ -171,8 +171,8 @@ class Surveyor {
     }
     if (!change.index) return;
     added_bytes_ += cost.needed_bytes / 2;
-    // Its sorted runs need room too.
-    if (cost.free_bytes && cost.needed_bytes > *cost.free_bytes) return;
+    // The search for duplicates sorts, and needs room too.
+    if (change.index->unique && cost.free_bytes && cost.needed_bytes > *cost.free_bytes) return;
     const Deadline began = Clock::now();
     Scan(change, *change.index, command);
     const std::chrono::duration<double> scan = Clock::now() - began;

@@ -11,6 +11,80 @@ namespace {
 
 constexpr uint64_t kEntriesPerCheck = 4096;
 
+// Looks for a document that cannot be indexed. It sorts nothing, and needs no room.
+class KeyCheck {
+ public:
+  KeyCheck(const Environment& env, const store::CollectionView& collection,
+           const catalog::IndexSpec& spec)
+      : env_(env), collection_(collection), spec_(spec), limits_(env.store) {}
+
+  // `check` is called between rounds, and may throw.
+  void Run(const std::function<void()>& check) {
+    const auto fields = Targets{{function_}}.Paths();
+    const column::Paths paths = fields ? column::Paths(*fields) : column::Paths::Whole();
+    RangeSet left(AllKeys());
+    const std::vector<std::string> cuts = PlanScan(env_, collection_, left);
+    for (; !left.empty(); check()) {
+      const store::DocumentSource source(collection_, paths);
+      Round round(env_, left.CutAt(cuts), {});
+      round.Run([&] { Work(round, source, paths); });
+      left.Remove(round.done());
+    }
+  }
+
+ private:
+  void Work(Round& round, const store::DocumentSource& source, const column::Paths& paths) {
+    Round::Stride stride(round, nullptr, 1);
+    std::vector<column::PlainValue> values(paths.size());
+    store::Entries entries;
+    while (std::optional<Range> piece = round.Claim()) {
+      for (store::DocumentScan scan(source, {piece->begin, piece->end}); scan.Valid();
+           scan.Next()) {
+        // Columns hold only short values, which any index but a text index takes if they are in no
+        // array.
+        const bool plain = spec_.text.empty() && scan.group() != nullptr && scan.Plain(values);
+        if (stride.Step(plain ? 0 : Check(scan.key(), scan.document(), entries))) continue;
+        piece->end = Successor(scan.key());
+        break;
+      }
+      round.Finish(RangeSet(*piece), [] {});
+    }
+  }
+
+  // Returns the size of the document.
+  size_t Check(std::string_view doc_key, bson::View document, store::Entries& usual) {
+    constexpr size_t kUsualKeyBytes = 1 << 20;
+    store::DocumentKey key;
+    key.Assign(doc_key, 0);
+    BuildLimits::CheckWork(*function_, document, key);
+    if (function_->Generate(document, key, usual, kUsualKeyBytes)) {
+      Judge(usual, key);
+    } else {
+      const std::lock_guard lock(large_mutex_);
+      store::Entries large;
+      function_->Generate(document, key, large);
+      Judge(large, key);
+    }
+    return document.bytes().size();
+  }
+
+  void Judge(const store::Entries& entries, const store::DocumentKey& key) {
+    limits_.CheckKeys(0, entries, key);
+    for (const store::Entry& entry : entries) {
+      if (entry.key[0] != static_cast<char>(store::Section::kUnindexable)) continue;
+      throw UnindexableError(collection_, spec_, entry.key.substr(1), entry.value);
+    }
+  }
+
+  const Environment& env_;
+  const store::CollectionView& collection_;
+  const catalog::IndexSpec& spec_;
+  const std::shared_ptr<const store::TargetFunction> function_ =
+      std::make_shared<store::TargetFunction>(store::TargetKind::kIndex, &spec_);
+  BuildLimits limits_;
+  std::mutex large_mutex_;  // One worker at a time makes large keys, for the memory.
+};
+
 class DryRun {
  public:
   DryRun(const Environment& env, std::shared_ptr<const store::Snapshot> snapshot,
@@ -32,6 +106,10 @@ class DryRun {
   bson::Document Run(std::string_view ns) {
     const store::CollectionView* collection = snapshot_->Find(ns);
     if (collection == nullptr) Fail(Code::kNamespaceNotFound, "{} does not exist", ns);
+    if (!spec_.unique) {
+      KeyCheck(env_, *collection, spec_).Run([this] { Check(); });
+      return {};
+    }
     try {
       Sort(*collection, /*columns=*/true);
     } catch (const WrongColumns& wrong) {
@@ -41,7 +119,7 @@ class DryRun {
       Sort(*collection, /*columns=*/false);
     }
     RefuseUnindexable(*collection);
-    if (spec_.unique) Search();
+    Search();
     bson::Builder out;
     out.Add("duplicateKeys", duplicate_keys_);
     AddOffenders(out, *collection, spec_, offenders_);

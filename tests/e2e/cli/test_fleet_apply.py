@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import BINARY, TIMEOUT, underway, wait_until
+from locked_set import make_locked_set, root_uri
 from pymongo.errors import WriteError
 
 ROWS = 20_000
@@ -228,6 +229,28 @@ def test_every_obstacle_is_found_before_any_set_changes(fleet):
     assert all("admin" not in each.client.list_database_names() for each in fleet.sets)
 
 
+@pytest.mark.parametrize(
+    ("key", "odd"),
+    [
+        ("a,b.c", {"a": [1, 2], "b": [{"c": 3}, {"c": 4}]}),
+        ("a", {"a": list(range(100_001))}),
+        ('{"a": "text"}', {"a": "word", "language": 5}),
+    ],
+    ids=["parallel arrays", "too many keys", "no language"],
+)
+def test_a_dry_run_of_a_plain_index_finds_what_aborts_its_build(make_set, key, odd):
+    members = make_set(1)
+    collection = members.client.shop.c
+    collection.insert_many({"_id": n, "a": [n] if n % 2 else n, "b": {"c": n}} for n in range(ROWS))
+    create = ("index", "create", "shop.c", key, "--uri", members.uri)
+    underway(*create, "--dry-run")
+    collection.replace_one({"_id": 12345}, odd)
+    for flags in (["--dry-run"], ["--dry-run"], []):
+        result = underway(*create, *flags, check=False)
+        assert result.returncode == 1 and "12345" in result.stderr, result.stderr
+        members.members[0].restart()  # From then on, columns hold the documents.
+
+
 def test_a_dry_run_of_a_statement_counts_and_changes_nothing(fleet):
     uri = ("--uri", fleet.sets[0].uri, "--dry-run", "--json")
     [cost] = json.loads(underway("delete", NS, '{"firm": 0}', *uri).stdout)["costs"]
@@ -292,6 +315,31 @@ def test_a_rollout_is_seen_paused_and_aborted_from_elsewhere(fleet):
     assert fleet.have("firm_1") == [True, False, False]
     fleet.run("apply", previous, "--soak", 0)
     assert all("rollout" not in each for each in fleet.run("status")["sets"])
+
+
+def test_an_abort_ends_a_rollout_that_has_no_job(fleet):
+    schema = changed(fleet.run("schema"), validator={"firm": {"$gte": 0}})
+    fleet.run("jobs", "pause")
+    with fleet.background("apply", schema, "--soak", 0) as rollout:
+        wait_until(lambda: fleet.run("status")["sets"][0]["rollout"] == "paused: apply")
+        fleet.run("jobs", "abort")
+        assert "was aborted" in json.loads(rollout.communicate(timeout=TIMEOUT)[0])["error"]
+    assert [each.options() for each in fleet.invoices] == [{}] * 3
+    fleet.run("apply", schema, "--soak", 0)
+
+
+def test_a_user_of_one_database_can_run_the_older_commands_only(make_set, tmp_path):
+    members = make_locked_set(make_set, tmp_path, 1)
+    root = members.new_client()
+    root.admin.command("createUser", "app", pwd="word", roles=[{"role": "readWrite", "db": "shop"}])
+    root.shop.c.insert_one({"a": 1})
+    (tmp_path / "sets").write_text(re.sub("//.*?@", "//app:word@", root_uri(members)))
+    sets = ("--sets", tmp_path / "sets")
+    assert "no record" in underway("fleet", "index", "create", "shop.c", "a", *sets).stderr
+    (tmp_path / "schema").write_text(underway("fleet", "schema", *sets).stdout)
+    underway("fleet", "status", "--schema", tmp_path / "schema", *sets)
+    result = underway("fleet", "apply", tmp_path / "schema", *sets, check=False)
+    assert result.returncode == 1 and "the database admin" in result.stderr
 
 
 def test_the_way_back_stops_the_jobs_of_an_interrupted_run(fleet):

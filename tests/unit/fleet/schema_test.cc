@@ -147,6 +147,14 @@ TEST(Diff, KnowsWhenUniquenessIsLost) {
   }
 }
 
+TEST(Diff, AnIndexThatIsPreparedToBeUniqueIsLostLikeAUniqueOne) {
+  Schema present = Indexes(R"({"key": {"a": 1}})");
+  present.collections["a.b"].indexes["a_1"].prepared = true;
+  EXPECT_TRUE(Diff(Indexes(""), present).back().loses_uniqueness);
+  EXPECT_FALSE(
+      Diff(Indexes(R"({"key": {"a": 1}, "unique": true})"), present).back().loses_uniqueness);
+}
+
 TEST(Diff, AReplacementCannotCountOnALaterOneForUniqueness) {
   const Changes changes = Diff(
       Indexes(
