@@ -20,6 +20,8 @@ constexpr double kMostIdleUse = 0.1;
 constexpr double kIdleSlack = 0.02;
 constexpr int64_t kFullPercent = 80;
 constexpr double kCollapse = 10;
+constexpr int64_t kLeastOfAKind = 3;         // In a slice, of reads and of writes,
+constexpr double kLeastShareOfAKind = 0.01;  // unless they were so rare before.
 
 double Ratio(int64_t a, int64_t b) {
   return static_cast<double>(a) / static_cast<double>(std::max<int64_t>(b, 1));
@@ -142,9 +144,17 @@ Traffic Traffic::Between(const Readings& earlier, const Readings& later) {
         std::max(traffic.busiest_percent, static_cast<int64_t>(Ratio(micros, 10 * ms * now.cores)));
   }
   traffic.requests = reads.Count() + writes.Count();
-  traffic.reads = {reads.QuantileMicros(0.5), reads.QuantileMicros(0.99)};
-  traffic.writes = {writes.QuantileMicros(0.5), writes.QuantileMicros(0.99)};
+  traffic.reads = {reads.QuantileMicros(0.5), reads.QuantileMicros(0.99), reads.Count()};
+  traffic.writes = {writes.QuantileMicros(0.5), writes.QuantileMicros(0.99), writes.Count()};
   return traffic;
+}
+
+bool IsTelling(const Traffic& before, const Traffic& slice) {
+  const auto shows = [&](Traffic::Latency Traffic::* kind) {
+    return (slice.*kind).count >= kLeastOfAKind ||
+           Ratio((before.*kind).count, before.requests) < kLeastShareOfAKind;
+  };
+  return before.requests < kLeastBaseline || (shows(&Traffic::reads) && shows(&Traffic::writes));
 }
 
 Verdict Judge(const Traffic& before, std::span<const Traffic> after) {

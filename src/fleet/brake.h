@@ -40,6 +40,7 @@ struct Traffic {
 
   struct Latency {
     int64_t median = 0, p99 = 0;  // In microseconds. 0 without requests.
+    int64_t count = 0;
   };
 
   int64_t member_ms = 0;  // Summed over the members, like the counts.
@@ -56,6 +57,7 @@ struct Traffic {
 void Fields(Traffic::Latency& latency, auto&& field) {
   field("median", latency.median);
   field("p99", latency.p99);
+  field("count", latency.count);
 }
 
 void Fields(Traffic& traffic, auto&& field) {
@@ -78,6 +80,9 @@ struct Verdict {
   bool harm = false;
   std::string reason;  // Without harm: what was slow all the same, if anything.
 };
+
+// Whether a slice holds enough to be judged. Slow reads must not hide behind quick writes.
+bool IsTelling(const Traffic& before, const Traffic& slice);
 
 // Of the last kSlices of `after`.
 Verdict Judge(const Traffic& before, std::span<const Traffic> after);

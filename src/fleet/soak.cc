@@ -17,7 +17,6 @@ constexpr Clock::duration kLongestWindow = 5min;
 constexpr Clock::duration kLongestSlice = 1min;
 constexpr Clock::duration kMostSpare = 30s;
 constexpr Clock::duration kPoll = 250ms;
-constexpr int64_t kLeastInSlice = 3;
 
 }  // namespace
 
@@ -51,7 +50,6 @@ Traffic Soak::Baseline(bool patient) {
 
 Verdict Soak::Watch(const Traffic& baseline, const std::function<void()>& check) {
   const Clock::duration slice = std::min<Clock::duration>(length_ / kSlices, kLongestSlice);
-  const int64_t least = baseline.requests < kLeastBaseline ? 0 : kLeastInSlice;
   const Deadline end = Clock::now() + length_;
   std::vector<Traffic> slices;
   Verdict verdict;
@@ -60,7 +58,7 @@ Verdict Soak::Watch(const Traffic& baseline, const std::function<void()>& check)
     const Sample from = Take();
     std::this_thread::sleep_until(from.at + slice);
     Traffic traffic = Traffic::Between(from.readings, Take().readings);
-    while (traffic.requests < least && Clock::now() < from.at + slice + spare_ / kSlices) {
+    while (!IsTelling(baseline, traffic) && Clock::now() < from.at + slice + spare_ / kSlices) {
       std::this_thread::sleep_for(kPoll);
       traffic = Traffic::Between(from.readings, Take().readings);
     }

@@ -237,7 +237,9 @@ class Surveyor {
   }
 
   void CostStatement(const Change& change, Cost& cost) {
-    const int64_t matches = Count(change.fields);
+    const bson::Document query =
+        Command("count", ns_.collection).Add("query", change.fields.view()).Finish();
+    const int64_t matches = ToInteger(Field(client_.Run(ns_.database, query), "n"));
     (change.updates ? cost.updated : cost.removed) = matches;
     const auto count = static_cast<double>(matches);
     const double rate = rate_ > 0 ? rate_ : kMostChangesPerSecond;
@@ -286,9 +288,10 @@ class Surveyor {
     return members;
   }
 
+  // It uses no index, which would then seem to be in use.
   int64_t Count(bson::View filter, int64_t limit = 0, bson::View collation = {}) {
     bson::Builder command = Command("count", ns_.collection);
-    command.Add("query", filter).Add("limit", limit);
+    command.Add("query", filter).Add("limit", limit).Open("hint").Add("$natural", 1).Close();
     if (!collation.empty()) command.Add("collation", collation);
     return ToInteger(Field(client_.Run(ns_.database, command.Finish()), "n"));
   }

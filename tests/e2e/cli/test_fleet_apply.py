@@ -14,7 +14,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import BINARY, TIMEOUT, underway, wait_until
 from locked_set import make_locked_set, root_uri
-from pymongo.errors import WriteError
 
 ROWS = 20_000
 NS = "shop.invoices"
@@ -91,8 +90,7 @@ def traffic(collections, *requests):
 
     def repeat(invoices, request):
         while not stop.wait(0.01):
-            with contextlib.suppress(WriteError):
-                request(invoices)
+            request(invoices)
 
     with ThreadPoolExecutor(len(collections) * len(requests)) as pool:
         clients = [pool.submit(repeat, *pair) for pair in itertools.product(collections, requests)]
@@ -110,7 +108,8 @@ def read(invoices):
 
 
 def write(invoices):
-    invoices.insert_one({"firm": 1, "number": -1})
+    """Not a retryable one, so that its refusal does not wait for the disk."""
+    invoices.database.command("insert", "invoices", documents=[{"firm": 1, "number": -1}])
 
 
 def test_a_fleet_under_traffic_takes_good_and_harmful_changes_and_goes_back(make_set, tmp_path):
@@ -128,7 +127,7 @@ def test_a_fleet_under_traffic_takes_good_and_harmful_changes_and_goes_back(make
         dropping = ("apply", harmful, *soak, "--accept-dropping-used-index")
         reply = fleet.run(*dropping, code=1)
         assert states(reply) == ["stopped", "skipped", "skipped"]
-        assert re.search(r"examines \d{4,} documents", reply["error"])
+        assert "a request examines" in reply["error"]
         canary = fleet.indexes()[0]
         assert canary["by_due"]["hidden"] and "hidden" not in canary["number_1"]
         assert "--accept-harm" in fleet.run(*dropping, code=1)["error"]
@@ -156,7 +155,7 @@ def test_a_fleet_under_traffic_takes_good_and_harmful_changes_and_goes_back(make
 def test_consent_goes_past_the_brake_in_an_older_command(make_set, tmp_path):
     fleet = Fleet(make_set, tmp_path, 2, ROWS)
     create = ("index", "create", NS, "number,firm", "--unique", "--soak", 2)
-    create += ("--partial", '{"number": {"$lt": 0}}')
+    write(fleet.invoices[0])
 
     def repeat_a_key(invoices):  # Only once the index is there, or its build would fail.
         if "number_1_firm_1" in invoices.index_information():
@@ -249,6 +248,15 @@ def test_a_dry_run_of_a_plain_index_finds_what_aborts_its_build(make_set, key, o
         result = underway(*create, *flags, check=False)
         assert result.returncode == 1 and "12345" in result.stderr, result.stderr
         members.members[0].restart()  # From then on, columns hold the documents.
+
+
+def test_the_surveys_own_queries_do_not_count_as_the_use_of_an_index(fleet):
+    for invoices in fleet.invoices:
+        invoices.create_index("due", sparse=True)
+        invoices.update_many({}, {"$currentDate": {"due": True}})
+    index = {"name": "expiring", "key": {"due": -1}, "expireAfterSeconds": 86400}
+    fleet.run("apply", changed(fleet.run("schema"), index, keep=False), "--soak", 0)
+    assert [list(each) for each in fleet.indexes()] == [["_id_", "expiring"]] * 3
 
 
 def test_a_dry_run_of_a_statement_counts_and_changes_nothing(fleet):

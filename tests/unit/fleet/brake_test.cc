@@ -13,8 +13,8 @@ using testing::HasSubstr;
 // A second of one member, with 1,000 requests of 0.1 ms of work each.
 constexpr Traffic kUsual{.member_ms = 1000,
                          .requests = 1000,
-                         .reads = {300, 900},
-                         .writes = {1000, 3000},
+                         .reads = {300, 900, 800},
+                         .writes = {1000, 3000, 200},
                          .rejected = 5,
                          .examined = 10'000,
                          .table_reads = 100,
@@ -70,6 +70,14 @@ TEST(Brake, RequestsThatNeverEndAreHarmButAnEndOfTrafficIsNot) {
   };
   EXPECT_TRUE(silent(900'000).harm);
   EXPECT_FALSE(silent(10'000).harm);
+}
+
+TEST(Brake, ASliceWaitsForReadsThatHaveBecomeSlow) {
+  Traffic slice = kUsual;
+  EXPECT_TRUE(IsTelling(kUsual, slice));
+  slice.reads = {};
+  EXPECT_FALSE(IsTelling(kUsual, slice));
+  EXPECT_TRUE(IsTelling(slice, slice));
 }
 
 TEST(Brake, AMemberThatHasRestartedIsLeftOut) {
