@@ -88,8 +88,8 @@ The lists below say what each design note decided.
 ## Migrations
 
 - [Migrating a set in one turn's time](design/migration-design.md): Every member sorts its own copy, all at once. Shipping one donor's tables lost.
-- [Migrating in place, and by slices](design/migration-room.md): A member without room steps aside and sorts a copy that stands still. One with room drains a slice at a time.
-- [Migrating with little room while every member serves](design/migrating-in-parts.md): Not built. Parts of the old order move into a new copy whose buffer can be read.
+- [Migrating in place, and by slices](design/migration-room.md): Up to 0.6.1 a member without room stepped aside. One with room drains a slice at a time.
+- [Migrating with little room while every member serves](design/migrating-in-parts.md): Parts of the old order move into a new copy whose buffer can be read, and are freed one by one.
 - [Upkeep beside a job, on a capped disk](design/upkeep-beside-jobs.md): Flushes gather in tiers while a job runs, and a migration writes one round while it reads the next.
 - [A check that ends](design/verify-in-one-scan.md): `index verify` was slow because of its own default limit. It now reads everything once, in the background.
 - [What a migration spends on a document](design/migration-cost.md): Documents are compressed by their fields into ordinary LZ4, in about a third of the library's time.

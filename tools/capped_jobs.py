@@ -36,7 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--cache-gb", type=float, default=0.25, help="for each member")
     add("--rate", type=int, default=1600, help="operations a second, five in six a write")
     add("--disk-mb", type=int, default=6000)
-    add("--free-mb", type=int, help="left free after the load. Little forces a turn in place")
+    add("--free-mb", type=int, help="left free after the load. Little forces a migration in parts")
     add("--port", type=int, default=27317, help="the first member's")
     add("--out", type=Path, default=ROOT / "build/capped-jobs", help="for the logs")
     return parser.parse_args()

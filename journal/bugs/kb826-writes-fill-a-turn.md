@@ -25,3 +25,6 @@ the set's writes for 12 s ([KB1709](kb1709-a-waiting-member-is-no-spare.md)), wh
 
 **Test.** `tests/known/test_buffer_fills_a_turn.py`. It has a short log with 10 MiB free, and the default log with 20 MiB free. With the default log and 165 MiB free, which the undone fix had passed,
 the member stayed aside in 6 of 8 runs and served again in 2. So that case can be neither a test nor an expected failure. To get the member back, add space, or empty it so that it copies another.
+
+**Fixed in 0.7.0, with KB827, KB903, KB1745, KB1834 and KB1854.** There are no turns in place. A member without room [migrates in parts](../design/migrating-in-parts.md), serves throughout, and merges its buffer whenever that outgrows its room.
+`tests/e2e/migrations/test_migration_in_parts.py` replaces documents until they are twice the room, copies a half-moved member, and keeps a snapshot session through a migration.

@@ -2,7 +2,6 @@
 
 #include "bson/key.h"
 #include "bson/overlay.h"
-#include "store/documents/deferred.h"
 
 namespace underway::apply {
 namespace {
@@ -69,7 +68,6 @@ store::Totals NetChanges::AddWrite(const store::CollectionView& collection,
   store::DocumentChange& change = documents_[slot->second];
   if (!fresh) Supersede(change, write);
   if (!write.is_relative()) {
-    change.patches.clear();
     change.overlay = {};
     change.document = DocumentOf(write);
   } else if (collection.layout().partial && (fresh ? !change.existed : !change.document)) {
@@ -82,8 +80,7 @@ store::Totals NetChanges::AddWrite(const store::CollectionView& collection,
 
 // Keeps what the indexes need of the version that `next` replaces.
 void NetChanges::Supersede(store::DocumentChange& change, const effect::Write& next) {
-  if (store::Batch::DefinitionNamesAllKeys(*change.collection) ||
-      change.collection->layout().Defers(change.id_key)) {
+  if (store::Batch::DefinitionNamesAllKeys(*change.collection)) {
     if (next.keeps_keys) return;
   } else if (!change.overlay.empty()) {
     Fold(change);  // Only the whole version tells its key.
@@ -97,32 +94,20 @@ void NetChanges::Supersede(store::DocumentChange& change, const effect::Write& n
   change.vanished |= !change.document;
   if (!change.document) return;
   if (change.document->empty() && next.old_fields) change.document = next.old_fields;
-  if (change.document->empty() && !change.collection->layout().Defers(change.id_key)) Fold(change);
-  if (!change.document->empty()) change.superseded.push_back(*change.document);
+  if (change.document->empty()) Fold(change);
+  change.superseded.push_back(*change.document);
 }
 
 // Unless it is `fresh`, the change holds what the run has made of the document so far.
 void NetChanges::AddRelative(store::DocumentChange& change, bool fresh,
                              const effect::Write& write) {
-  const bool deferred = change.collection->layout().Defers(change.id_key);
-  bool whole = fresh ? deferred && ReadDeferred(change) : !change.is_relative();
-  if (!whole && !deferred && !write.patch.empty()) {
+  if (fresh || change.is_relative()) {
+    if (write.patch.empty()) return AddOverlay(change, fresh, write);
     Fold(change);
-    whole = true;
   }
-  if (whole) {
-    if (!change.document) bson::FailWithoutDocument();
-    effect::ApplyTo(*change.document, write, made_.emplace_back());
-    change.document = bson::View(made_.back());
-  } else if (write.patch.empty()) {
-    AddOverlay(change, fresh, write);
-  } else {
-    if (!change.overlay.empty()) {
-      Fail(Code::kDataCorruptionDetected, "the log has a patch after an overlay");
-    }
-    change.patches.push_back(write.patch);
-    change.document = bson::View();
-  }
+  if (!change.document) bson::FailWithoutDocument();
+  effect::ApplyTo(*change.document, write, made_.emplace_back());
+  change.document = bson::View(made_.back());
 }
 
 void NetChanges::AddOverlay(store::DocumentChange& change, bool fresh, const effect::Write& write) {
@@ -142,21 +127,6 @@ void NetChanges::AddOverlay(store::DocumentChange& change, bool fresh, const eff
                                 : *change.document;
   if (!before.empty()) overlay.ApplyToPart(before, made_.emplace_back());
   change.document = before.empty() ? before : bson::View(made_.back());
-}
-
-// Begins a fresh change with what earlier runs deferred. Returns whether that is a whole document.
-bool NetChanges::ReadDeferred(store::DocumentChange& change) {
-  const store::CollectionView& collection = *change.collection;
-  store::Record& stored = read_.emplace_back();
-  if (!collection.snapshot().Get(collection.layout().deferral->buffer, change.id_key, stored)) {
-    return false;
-  }
-  const auto earlier = store::DeferredChange::Decode(stored.bytes());
-  change.earlier_patches = earlier.patches;
-  change.overlay = earlier.overlay;
-  if (earlier.kind != store::DeferredChange::kPut) return false;
-  change.document = change.old_fields = bson::View(earlier.document);
-  return true;
 }
 
 void NetChanges::Fold(store::DocumentChange& change) {

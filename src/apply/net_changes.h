@@ -41,7 +41,6 @@ class NetChanges {
   void Supersede(store::DocumentChange& change, const effect::Write& next);
   void AddRelative(store::DocumentChange& change, bool fresh, const effect::Write& write);
   void AddOverlay(store::DocumentChange& change, bool fresh, const effect::Write& write);
-  bool ReadDeferred(store::DocumentChange& change);
   void Fold(store::DocumentChange& change);
 
   std::vector<store::DocumentChange> documents_;

@@ -26,15 +26,6 @@ void Pins::Clear() {
   for (std::deque<Pin>& pins : pins_) pins.clear();
 }
 
-void Pins::Narrow(const std::function<Snapshot(const Snapshot&)>& part_of) {
-  const std::lock_guard lock(mutex_);
-  pins_[0].clear();
-  for (Pin& pin : pins_[1]) {
-    pin.snapshot = part_of(pin.snapshot);
-    pin.whole = false;
-  }
-}
-
 size_t Pins::DropIdle(Clock::duration idle,
                       const std::function<bool(const store::Snapshot&)>& match) {
   const std::lock_guard lock(mutex_);
@@ -59,14 +50,9 @@ std::shared_ptr<const store::Snapshot> Pins::Find(Position position) const {
 std::shared_ptr<const store::Snapshot> Pins::FindSince(Position position) const {
   const std::lock_guard lock(mutex_);
   const std::deque<Pin>& pins = pins_[1];
-  const bool serves = !pins.empty() && pins.back().whole && pins.back().position() >= position &&
+  const bool serves = !pins.empty() && pins.back().position() >= position &&
                       pins.back().expiry > Clock::now() + std::chrono::minutes(5);
   return serves ? pins.back().Use() : nullptr;
-}
-
-Deadline Pins::SessionsEnd() const {
-  const std::lock_guard lock(mutex_);
-  return pins_[1].empty() ? Deadline::min() : pins_[1].back().expiry;
 }
 
 Deadline Pins::NextExpiry() const {

@@ -27,17 +27,11 @@ class Pins {
 
   void Add(const effect::Pin& pin, std::shared_ptr<const store::Snapshot> snapshot);
   void Clear();
-  // Drops those that are not for sessions, and replaces each other by a part of itself. Such a one
-  // serves only the sessions that have it already.
-  using Snapshot = std::shared_ptr<const store::Snapshot>;
-  void Narrow(const std::function<Snapshot(const Snapshot&)>& part_of);
   // Drops those that match, unless they were added or found within `idle`. Returns their number.
   size_t DropIdle(Clock::duration idle, const std::function<bool(const store::Snapshot&)>& match);
   std::shared_ptr<const store::Snapshot> Find(Position position) const;
   // The newest for sessions, if it is at or after `position` and has five minutes left.
   std::shared_ptr<const store::Snapshot> FindSince(Position position) const;
-  // When the last of those for sessions expires. In the past if there is none.
-  Deadline SessionsEnd() const;
 
  private:
   struct Pin {
@@ -50,7 +44,6 @@ class Pins {
     std::shared_ptr<const store::Snapshot> snapshot;
     Deadline expiry;
     mutable Clock::time_point used = Clock::now();
-    bool whole = true;
   };
 
   void Expire(const std::stop_token& stop);

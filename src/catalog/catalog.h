@@ -161,7 +161,7 @@ struct Catalog {
   // They only grow. They are no part of a Collection, since its change makes writers start again.
   PersistentMap<CollectionId, Marks> marks;
   std::map<MemberId, uint64_t> verifications;  // How often each member has been verified.
-  std::set<MemberId> aside;                    // Who may stop serving, to migrate in place.
+  std::set<MemberId> aside;                    // Only leaders of 0.6.1 and earlier set it.
   // Reserved names that an earlier release gave out, and whose collections were dropped. They may
   // be used again, since mongorestore drops a collection before it restores it.
   std::set<std::string> kept_names;

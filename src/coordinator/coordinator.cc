@@ -3,15 +3,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "coordinator/aside.h"
-
 namespace underway::coordinator {
 namespace {
 
 using catalog::Job;
 using catalog::JobKind;
-
-constexpr int64_t kFreshMs = 3000;  // Such a report shows that its member is running and verified.
 
 // One look at the catalog and at the reports that still count.
 class Round {
@@ -118,23 +114,18 @@ Decisions Coordinator::Decide(const View& view, int64_t now_ms) {
   OnReport(MakeReport(view), now_ms);
   std::erase_if(heard_,
                 [&](const auto& item) { return now_ms - item.second.at_ms > kReportLifeMs; });
-  Reports reports, voting, all;
+  Reports reports, all;
   for (const auto& [member, heard] : heard_) {
     if (heard.report.verifications != view.catalog.Verifications(member)) continue;
     all[member] = &heard.report;
-    // One that is aside serves nothing, and is not awaited, but a majority may need its vote.
-    const bool aside =
-        heard.report.aside && view.voters.contains(member) && now_ms - heard.at_ms < kFreshMs;
     if (member == view.self || view.reachable.contains(member)) reports[member] = &heard.report;
-    if (aside || reports.contains(member)) voting[member] = &heard.report;
   }
 
-  Round round(view, voting);
+  Round round(view, reports);
   for (const auto& [id, job] : view.catalog.jobs) {
     if (job.running() && round.Tally(job) && job.kind == JobKind::kIndex) round.DecideBuild(job);
   }
   if (round.out.changes.empty()) round.out.changes = migrations_.Decide(view, reports, now_ms);
-  if (auto aside = DecideAside(view, reports)) round.out.changes.emplace_back(std::move(*aside));
   round.ForgetRetired(all);
   round.out.ratings = ratings_.Rate(view, reports, now_ms);
   return std::move(round.out);

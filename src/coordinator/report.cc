@@ -26,8 +26,6 @@ void Fields(Report& report, auto&& field) {
   field("verifications", report.verifications);
   field("unready", report.unready);
   field("nextId", report.next_id);
-  field("wantsAside", report.wants_aside);
-  field("aside", report.aside);
 }
 
 namespace {
@@ -51,8 +49,6 @@ Report MakeReport(const View& view) {
                 .verifications = view.catalog.Verifications(view.self),
                 .unready = view.unready,
                 .next_id = view.catalog.next_id};
-  report.wants_aside = view.wants_aside || view.defers_writes;
-  report.aside = view.defers_writes || view.catalog.aside.contains(view.self);
   for (const auto& [id, job] : view.catalog.jobs) {
     if (job.running() && job.kind == catalog::JobKind::kIndex) report.unready.insert(id);
   }

@@ -16,7 +16,7 @@ enum class Need : uint8_t {
   kNothing,     // It has room, and is copying.
   kCopyTurn,    // It is short of space.
   kSwitchTurn,  // Its new copy is whole.
-  kAsideTurn,   // It has room only to migrate in place.
+  kAsideTurn,   // Only from a member of 0.6.1, which then waits for room.
 };
 
 // What this member has durably done for one running job.
@@ -50,8 +50,6 @@ struct View {
   std::set<catalog::JobId> halted;   // Those of them that are paused, failing or short of space.
   // For those that have begun here, how long their pace says that they will still take.
   std::map<catalog::JobId, int64_t> ms_left;
-  bool wants_aside = false;    // It has a migration to do in place.
-  bool defers_writes = false;  // It has begun one.
 
   // The rest matters only on a leader whose term's first entry is applied.
   bool leading = false;
@@ -71,8 +69,6 @@ struct Report {
   uint64_t verifications = 0;        // Of this member, in its catalog.
   std::set<catalog::JobId> unready;  // The builds that are running, or incomplete there.
   uint64_t next_id = 0;              // Of its catalog: it has not heard of later jobs.
-  bool wants_aside = false;
-  bool aside = false;  // Its catalog gives it a turn, or it has begun to migrate in place.
 
   bool HasReady(catalog::JobId build) const { return build < next_id && !unready.contains(build); }
 };

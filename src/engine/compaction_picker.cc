@@ -86,7 +86,9 @@ class Picker {
     entry_bytes_ = counted_bytes / std::max<uint64_t>(entries, 1);
     overlay_weight_ = OverlayWeight();
     for (int level = 1; level < last_; ++level) {
-      if (!levels[level].empty()) waiting_ += Weight(Merge(levels[level]));
+      for (const ListedTable& table : levels[level]) {
+        if (!Fills(table)) waiting_ += Weight(Merge({&table, 1}));
+      }
     }
   }
 
@@ -133,6 +135,12 @@ class Picker {
   double Weight(const Merge& merge) const {
     return static_cast<double>(merge.bytes + merge.tombstones * entry_bytes_) +
            static_cast<double>(merge.overlays) * overlay_weight_;
+  }
+
+  bool Fills(const ListedTable& table) const {
+    return std::ranges::any_of(limits_.filling, [&](const std::string& prefix) {
+      return table.first_key.starts_with(prefix) && table.last_key.starts_with(prefix);
+    });
   }
 
   bool Fits(uint64_t bytes) const { return static_cast<double>(bytes) <= spare_; }
@@ -220,6 +228,7 @@ class Picker {
     double best_gain = waiting_ > allowed_ ? 0 : kSureGain;
     for (int level = 1; level < last_; ++level) {
       for (const ListedTable& table : levels_[level]) {
+        if (Fills(table)) continue;
         Merge merge = Gather(Merge({&table, 1}), level);
         const double weight = Weight(merge);
         const Tables oldest = merge.Overlapping(levels_[last_]);

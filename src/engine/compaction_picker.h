@@ -61,6 +61,9 @@ struct CompactionLimits {
   size_t held_level0_tables = kHeldLevel0Tables;
   // The memory for the blocks that hold overlays. Past it, lookups read the disk twice.
   uint64_t overlay_bytes = UINT64_MAX;
+  // The prefixes that a job fills, a level at a time. Their upper tables replace little of what
+  // lies beneath, so they are merged only when a level is needed.
+  std::vector<std::string> filling;
 };
 
 std::optional<CompactionPlan> PickCompaction(const Levels& levels, const CompactionLimits& limits);

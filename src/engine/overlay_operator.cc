@@ -30,7 +30,8 @@ bool OverlayOperator::FullMergeV2(const MergeOperationInput& in, MergeOperationO
     }
     return true;
   } catch (const Error& error) {
-    if (remover_ != nullptr && remover_->MayBeTorn(LoadBigEndian32(in.key.data()))) {
+    if (remover_ != nullptr && (remover_->MayBeTorn(LoadBigEndian32(in.key.data())) ||
+                                remover_->HasFreed(in.key.ToStringView()))) {
       out->new_value.assign(bson::View().bytes());
       return true;
     }

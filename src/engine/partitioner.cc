@@ -85,6 +85,11 @@ void Partitioning::SetBuilding(PrefixIds building) {
   building_ = std::move(building);
 }
 
+Partitioning::PrefixIds Partitioning::building() const {
+  const std::lock_guard lock(mutex_);
+  return building_;
+}
+
 std::unique_ptr<rocksdb::SstPartitioner> Partitioning::CreatePartitioner(
     const rocksdb::SstPartitioner::Context& /*context*/) const {
   const std::lock_guard lock(mutex_);

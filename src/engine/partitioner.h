@@ -26,6 +26,7 @@ class Partitioning final : public rocksdb::SstPartitionerFactory {
 
   // A later target has a greater prefix than any key of a compaction that has begun.
   void SetBuilding(PrefixIds building);
+  PrefixIds building() const;
 
   // While one exists, this thread's compactions also end a table before each of these sorted keys,
   // if it has `least_bytes`.

@@ -3,6 +3,7 @@
 #include <rocksdb/convenience.h>
 
 #include <deque>
+#include <ranges>
 
 #include "base/coding.h"
 #include "engine/status.h"
@@ -15,6 +16,8 @@ std::string PrefixBytes(uint32_t prefix) {
   PutBigEndian32(bytes, prefix);
   return bytes;
 }
+
+uint64_t BitOf(uint32_t prefix) { return uint64_t{1} << prefix % 64; }
 
 struct KeysOfPrefix {
   explicit KeysOfPrefix(uint32_t prefix) : first(PrefixBytes(prefix)) {}
@@ -86,10 +89,46 @@ std::set<uint32_t> PrefixRemover::Remove(rocksdb::DB& db, rocksdb::ColumnFamilyH
   return left;
 }
 
+bool PrefixRemover::RemoveRange(rocksdb::DB& db, rocksdb::ColumnFamilyHandle* family,
+                                const std::string& begin, const std::string& end) {
+  constexpr uint64_t kNegligibleBytes = 1 << 20;
+  const rocksdb::Range range(begin, end);
+  const auto stored = [&] {
+    uint64_t bytes = 0;
+    Require(db.GetApproximateSizes({}, family, &range, 1, &bytes), "look for freed data");
+    return bytes;
+  };
+  const uint64_t may_stay = std::max(stored() / 4, kNegligibleBytes);
+  Require(rocksdb::DeleteFilesInRange(&db, family, &range.start, &range.limit,
+                                      /*include_end=*/false),
+          "free a range");
+  rocksdb::ColumnFamilyMetaData tables;
+  db.GetColumnFamilyMetaData(family, &tables);
+  rocksdb::CompactionOptions options;
+  options.compression = rocksdb::kDisableCompressionOption;  // As the family's.
+  bool busy = false;
+  for (const rocksdb::LevelMetaData& level : std::views::reverse(tables.levels)) {
+    for (const rocksdb::SstFileMetaData& table : std::views::reverse(level.files)) {
+      if (table.largestkey < begin || table.smallestkey >= end) continue;
+      if (stored() <= may_stay) return true;
+      busy |= table.being_compacted;
+      // One that fails, as for lack of room, is left to later compactions.
+      if (!table.being_compacted) {
+        db.CompactFiles(options, family, {table.name}, level.level).PermitUncheckedError();
+      }
+    }
+  }
+  return !busy || stored() <= may_stay;
+}
+
 PrefixRemover::Decision PrefixRemover::FilterV2(int /*level*/, const rocksdb::Slice& key,
                                                 ValueType /*type*/, const rocksdb::Slice& /*value*/,
                                                 std::string* /*changed*/,
                                                 std::string* skip_until) const {
+  if (std::string end = FreedEnd(key.ToStringView()); !end.empty()) {
+    *skip_until = std::move(end);
+    return Decision::kRemoveAndSkipUntil;
+  }
   if (!any_.load(std::memory_order_relaxed)) return Decision::kKeep;
   const uint32_t prefix = LoadBigEndian32(key.data());
   const std::lock_guard lock(mutex_);
@@ -102,6 +141,31 @@ void PrefixRemover::SetGarbage(std::set<uint32_t> prefixes) {
   const std::lock_guard lock(mutex_);
   garbage_ = std::move(prefixes);
   any_ = !garbage_.empty();
+}
+
+void PrefixRemover::SetFreed(std::string begin, std::string end) {
+  const uint32_t prefix = LoadBigEndian32(begin.data());
+  const std::lock_guard lock(mutex_);
+  freed_[prefix] = {std::move(begin), std::move(end)};
+  freed_bits_ |= BitOf(prefix);
+}
+
+void PrefixRemover::ForgetFreed(uint32_t prefix) {
+  const std::lock_guard lock(mutex_);
+  if (freed_.erase(prefix) == 0) return;
+  uint64_t bits = 0;
+  for (const auto& [other, range] : freed_) bits |= BitOf(other);
+  freed_bits_ = bits;
+}
+
+std::string PrefixRemover::FreedEnd(std::string_view key) const {
+  const uint64_t bits = freed_bits_;
+  if (bits == 0 || (bits & BitOf(LoadBigEndian32(key.data()))) == 0) return {};
+  const std::lock_guard lock(mutex_);
+  const auto found = freed_.find(LoadBigEndian32(key.data()));
+  if (found == freed_.end()) return {};
+  const auto& [begin, end] = found->second;
+  return key >= begin && key < end ? end : std::string();
 }
 
 void PrefixRemover::SetTorn(std::function<bool(uint32_t)> torn) {

@@ -99,7 +99,7 @@ class Survey {
       dead_ = std::max(family.overwrites ? young_bytes : 0,
                        bytes_ * tombstones / std::max(entries - tombstones, 1.0));
     }
-    dead_ = std::clamp(dead_, 0.0, bytes_);
+    dead_ = std::min(std::max(dead_, static_cast<double>(family.freed_bytes)), bytes_);
     is_upper_bound_ = family.overwrites && !family.live_value_bytes;
   }
 

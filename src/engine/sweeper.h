@@ -31,6 +31,7 @@ struct SweptFamily {
   bool overwrites = false;                   // Whether a put often hides an older one.
   std::optional<uint64_t> live_value_bytes;  // Before compression.
   uint64_t dropped_bytes = 0;                // Of tables, which PrefixRemover is yet to free.
+  uint64_t freed_bytes = 0;                  // Of tables, which any compaction drops.
   bool takes_all_down = false;               // On a full disk, however little seems dead.
   bool held = false;                         // For a job. As much may then be dead as is live.
 };

@@ -212,14 +212,14 @@ class Surveyor {
       cost.needed_bytes = needed;
       cost.free_bytes = free;
     }
-    const int64_t least = members < 3 ? needed : bytes("leastBytes");
-    const bool in_turn = needed > free;
+    const int64_t least = bytes("leastBytes");
+    const bool in_parts = needed > free;
     if (least > free) {
       Refuse(change, fmt::format("{} needs {} of disk, and jobs may take {} there", address,
                                  ByteSize(least), ByteSize(free)));
-    } else if (in_turn) {
+    } else if (in_parts) {
       Add(survey_.notes,
-          fmt::format("{}: {} lacks the room for a second copy, and will migrate in place",
+          fmt::format("{}: {} lacks the room for a second copy, and will migrate in parts",
                       change.ns, address));
     }
     const double work = NumberIn(estimate, "coreSeconds");
@@ -232,7 +232,7 @@ class Surveyor {
         kLimitedPhases * limited * (change.index ? 1 : 2);
     const auto all = static_cast<double>(members);
     cost.least_seconds = std::max({cost.least_seconds, kFastest * work / cores, disk / 2, limited});
-    cost.most_seconds = std::max(cost.most_seconds, kMarkerSeconds + most * (in_turn ? all : 1) +
+    cost.most_seconds = std::max(cost.most_seconds, kMarkerSeconds + most * (in_parts ? 2 : 1) +
                                                         (change.index ? 0 : kSwitchSeconds * all));
   }
 

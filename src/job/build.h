@@ -1,6 +1,6 @@
 // Takes the targets of one build or migration through scan, merge and drain. One thread. A
 // migration makes another pass for any index that was built meanwhile, and then compares its
-// copies.
+// copies. One with little room takes its documents through in parts: see build_parts.cc.
 //
 // Why the result is exact: from the job's first step, apply keeps the latest put or delete of every
 // changed entry in a side buffer. An entry with a side record takes the newest. One without has not
@@ -30,6 +30,7 @@
 #include "job/merge.h"
 #include "job/migration/digest.h"
 #include "job/migration/in_place.h"
+#include "job/migration/part_check.h"
 #include "job/plan.h"
 #include "job/saver.h"
 #include "job/scan.h"
@@ -46,13 +47,17 @@ struct SwitchTurn {
   std::function<void()> end = [] {};
 };
 
+// The stored bytes that a migration's next part may have. It throws kOutOfDiskSpace if none fits.
+using PartRoom = std::function<uint64_t(const store::CollectionView&)>;
+
 // After a throw, use another: it resumes from the last checkpoint.
 class Builder {
  public:
   // Begins the work, or resumes it. `env` and `work` must outlive it.
-  Builder(const Environment& env, const Work& work, SwitchTurn turn = {});
+  Builder(const Environment& env, const Work& work, SwitchTurn turn = {}, PartRoom part_room = {});
 
-  // One round and its checkpoint. False once the result is complete and durable.
+  // One round and its checkpoint. False once the result is complete and durable, or the buffers are
+  // merged if the work is only for that.
   bool Advance();
   // Waits for the last checkpoint, removes the files that it does not need, and awaits a warm-up.
   void Close();
@@ -104,6 +109,14 @@ class Builder {
   void BeginDrain(store::Step& step) const;
   void DrainSlice();
   void NextSlice();
+  bool MovesDocuments(const store::Layout& layout, std::span<const store::Prefix> targets) const;
+  void RestartPart(const store::CollectionView& collection, const store::Layout& layout);
+  bool NextPartRound();
+  void BeginPart();
+  void CountPart(const store::CollectionView& collection, const Range& keys);
+  void EndPartsMerge();
+  void CheckPart();
+  void EndPart();
   void BindOldTables(const store::CollectionView& collection);
   void FreeInPlace();
   void Conclude();
@@ -124,13 +137,15 @@ class Builder {
   store::Store& store_;
   const Work& work_;
   const SwitchTurn turn_;
+  const PartRoom part_room_;
   const SegmentFiles files_;
   const std::shared_ptr<void> postponement_ = store_.PostponeCompactions();
   const Clock::time_point began_ = Clock::now();
   Saver saver_;
   Checkpoint state_;
   bool complete_ = false;
-  bool worked_ = false;  // A round has begun.
+  bool relieved_ = false;  // It has done all that Work::only_buffers asks.
+  bool worked_ = false;    // A round has begun.
   // Whether `state_` may rest on a step that is not yet durable. The first round's may: it reads a
   // snapshot until the first barrier ends.
   bool needs_barrier_ = true;
@@ -153,7 +168,8 @@ class Builder {
   bool cut_for_takers_ = false;
 
   // Derived from `state_` and the store.
-  std::vector<store::Target> targets_;  // By slot. Without a prefix if it was dropped.
+  std::vector<store::Target> targets_;       // By slot. Without a prefix if it was dropped.
+  std::optional<store::Frontier> frontier_;  // Only in the pass that moves documents in parts.
   BuildLimits limits_{store_};
   ScanSource source_;
   std::optional<std::vector<std::string>> scan_cuts_;
@@ -162,6 +178,7 @@ class Builder {
   size_t slice_pieces_ = 0;
   Clock::time_point slice_began_;
   std::optional<Comparison> comparison_;
+  std::optional<PartCheck> part_check_;
   std::future<void> warming_;  // From the switch until Close.
 };
 

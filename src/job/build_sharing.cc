@@ -29,7 +29,7 @@ void Builder::ShareRound(const RangeSet& left, const RangeSet& reach) {
   const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
   const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
   if (!shared_) {
-    if (collection.layout().next || collection.layout().deferral) return;
+    if (collection.layout().next) return;
     if (!env_.options.exchange->peers().may_share()) return;
     shared_.emplace(env_, *env_.options.exchange, files_, work_.collection, state_);
   }

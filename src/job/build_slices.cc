@@ -27,7 +27,7 @@ size_t SliceCount(const Environment& env, const store::CollectionView& collectio
 }  // namespace
 
 bool Builder::TakesSlices() const {
-  return migrating() && !env_.in_place &&
+  return migrating() && !env_.in_place && !frontier_ &&
          FindCollection(*store_.Current(), work_.collection).bytes() >=
              env_.options.least_sliced_bytes;
 }

@@ -8,17 +8,19 @@
 
 namespace underway::job {
 
-Builder::Builder(const Environment& env, const Work& work, SwitchTurn turn)
+Builder::Builder(const Environment& env, const Work& work, SwitchTurn turn, PartRoom part_room)
     : env_(env),
       store_(env.store),
       work_(work),
       turn_(std::move(turn)),
+      part_room_(std::move(part_room)),
       files_(FilesOf(store_, work.record, /*compress=*/migrating())),
       saver_(env) {
   if (!Resume()) Begin();
   // A comparison begins once the whole drain is durable. If the store has less, it has lost tables
-  // that the comparison speaks of.
-  if (migrating() && !state_.drain_left.empty()) DropComparison();
+  // that the comparison speaks of. Likewise a part's check, which follows its merge.
+  const bool checks_part = state_.phase == Phase::kMerge && state_.merge_left.empty();
+  if (migrating() && !state_.drain_left.empty() && !checks_part) DropComparison();
   Start();
 }
 
@@ -27,7 +29,7 @@ void Builder::Start() {
   // Once this ends, the scan may read table files alone.
   if (state_.phase != Phase::kDrain && !unflushed_) saver_.Start();
   flushed_mark_ = mark_;
-  outpaced_at_ = state_.tally.documents + state_.tally.documents / 4;
+  outpaced_at_ = state_.tally.AllDocuments() + state_.tally.AllDocuments() / 4;
   env_.progress.Rewind(state_.phase, state_.tally);
 }
 
@@ -51,9 +53,11 @@ bool Builder::Resume() {
     Abandon();
     return false;
   }
-  if (saved->phase == Phase::kScan && std::ranges::any_of(unfinished, [&](const auto& target) {
-        return snapshot->Scan(target.prefix).Valid();
-      })) {
+  const bool in_parts =
+      MovesDocuments(FindCollection(*snapshot, work_.collection).layout(), saved->targets);
+  if (saved->phase == Phase::kScan && !in_parts &&
+      std::ranges::any_of(
+          unfinished, [&](const auto& target) { return snapshot->Scan(target.prefix).Valid(); })) {
     LogInfo("job {} starts again, since a crash took back what its tables rest on", work_.job);
     Abandon();
     return false;
@@ -77,7 +81,8 @@ void Builder::Begin() {
   const store::CollectionView& found = FindCollection(*snapshot, work_.collection);
   if (migrating() && !found.layout().next) DropComparison();  // It is of a copy that is lost.
   // A copy's documents decide for all of its targets what is skipped.
-  const bool new_copy = migrating() && !found.layout().next && !env_.in_place;
+  const bool in_parts = found.layout().next ? found.layout().frontier.has_value() : work_.in_parts;
+  const bool new_copy = migrating() && !found.layout().next && !env_.in_place && !in_parts;
   if (!migrating() || new_copy) mark_ = stages_.First(env_, found, migrating());
   // Otherwise the cache may have moved on by the merge, which would then read the disk at random.
   const bool references = new_copy && env_.throttle.rate() == 0 &&
@@ -87,7 +92,10 @@ void Builder::Begin() {
     const catalog::Collection& definition = collection.definition();
     if (migrating()) {
       if (definition.migration != work_.job) Fail(Code::kIndexBuildAborted, "the job has ended");
-      if (!collection.layout().next) step.BeginCopy(definition.id, definition.format);
+      if (!collection.layout().next) {
+        in_parts ? step.BeginParts(definition.id, definition.format)
+                 : step.BeginCopy(definition.id, definition.format);
+      }
     } else {
       for (const catalog::Index& index : definition.indexes) {
         if (index.job != work_.job || collection.CompleteIndex(index.id) != nullptr) continue;
@@ -95,9 +103,9 @@ void Builder::Begin() {
       }
     }
     BeginPass(step, references);
-    if (migrating() && !env_.in_place) FillIfSmall(step);
+    if (migrating() && !env_.in_place && !in_parts) FillIfSmall(step);
   });
-  LogInfo("job {} begins, over {} documents", work_.job, state_.tally.documents);
+  LogInfo("job {} begins, over {} documents", work_.job, state_.tally.AllDocuments());
 }
 
 // Of every target that is buffering. A migration may have none, if the indexes of its last pass
@@ -122,6 +130,10 @@ void Builder::BeginPass(store::Step& step, bool references) {
   }
   state_.scan_left = RangeSet(AllKeys());
   state_.drain_left = state_.merge_left;
+  if (const store::Layout& layout = step.layout(work_.collection);
+      MovesDocuments(layout, state_.targets)) {
+    RestartPart(collection, layout);
+  }
   SetMark(step);
   step.PutJobRecord(work_.record, Encode(state_));
 }

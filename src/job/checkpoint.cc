@@ -37,7 +37,7 @@ void Fields(Is<Consolidation> auto& c, auto visit) { visit(c.inputs, c.output, c
 void Fields(Is<RunSet> auto& s, auto visit) { visit(s.runs, s.consolidation); }
 void Fields(Is<Tally> auto& t, auto visit) {
   visit(t.documents, t.scanned, t.entries, t.merged, t.side_records, t.drained, t.redone, t.resumes,
-        t.buffered, t.rewritten, t.rewrite_scale);
+        t.buffered, t.rewritten, t.rewrite_scale, t.earlier, t.later);
 }
 void Fields(Is<Taken> auto& t, auto visit) { visit(t.last, t.history, t.lineage, t.givers); }
 void Fields(Is<Head> auto& h, auto visit) { visit(h.job, h.targets); }

@@ -70,7 +70,7 @@ struct Digest {
   uint64_t count = 0;
   uint64_t documents = 0;  // Their checksums. Of an index, the hashes that the documents call for.
   // Checksums of the new documents' keys, which format 2's ids must also name, or of an index's
-  // entries. Of the old documents, the bytes by which they will grow, if that is measured.
+  // entries.
   uint64_t keys = 0;
 
   bool operator==(const Digest&) const = default;

@@ -14,10 +14,10 @@
 #include "base/coding.h"
 #include "base/logging.h"
 #include "base/pool.h"
+#include "base/set_version.h"
 #include "bson/fields.h"
 #include "coordinator/coordinator.h"
 #include "job/listing.h"
-#include "job/migration/step_aside.h"
 #include "job/offenders.h"
 #include "job/runner.h"
 #include "job/sharing/exchange.h"
@@ -104,7 +104,6 @@ class Engine::Parts {
         replica_(replica),
         writer_(writer),
         self_(replica.status().self),
-        aside_(store, options.is_copied, applier.pins()),
         exchange_(PeersOf(replica)),
         runner_(store, WithExchange(options, exchange_),
                 {.turns =
@@ -112,7 +111,7 @@ class Engine::Parts {
                        return coordinator::TurnsOf(catalog, c, self_);
                      },
                  .copying = [this] { return copying_.load(); },
-                 .standing = [this] { return aside_.standing(); },
+                 .may_move = [this] { return replica_.AllMembersRead(kSetVersion9); },
                  .on_change =
                      [this] {
                        EndWaits();
@@ -141,7 +140,6 @@ class Engine::Parts {
   void Start() {
     const std::lock_guard lifecycle(lifecycle_);
     if (driver_.joinable()) return;
-    FollowStanding(replica_.status());
     runner_.Start();
     inbox_->Post([&] { inbox_->running = true; });
     driver_ = std::thread([this] { Drive(); });
@@ -203,11 +201,7 @@ class Engine::Parts {
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     const std::lock_guard lock(inbox_->mutex);
     for (const replica::MemberStatus& member : members) {
-      const auto report = inbox_->latest.find(member.id);
-      const bool aside = member.state == replica::State::kRecovering &&
-                         report != inbox_->latest.end() && report->second.aside;
-      if (member.id != self_ && member.reachable && member.state != replica::State::kSecondary &&
-          !aside) {
+      if (member.id != self_ && member.reachable && member.state != replica::State::kSecondary) {
         inbox_->recovering.insert(member.id);
       }
     }
@@ -372,12 +366,6 @@ class Engine::Parts {
     }
   }
 
-  void FollowStanding(const replica::Status& status) {
-    if (!aside_.Update(status, replica_.CanRead(), runner_.WantsAside())) return;
-    replica_.StepAside(aside_.standing().aside ? "it migrates a collection in place" : "");
-    runner_.Wake();
-  }
-
   void Turn(bool may_decide) {
     // In this order: a leader's snapshot must hold its term's first entry.
     const Term term = replica_.WritableTerm();
@@ -387,9 +375,6 @@ class Engine::Parts {
     const bool copying = status.state == replica::State::kCopying ||
                          (copying_ && status.state == replica::State::kRecovering);
     if (copying_.exchange(copying) != copying) runner_.Wake();
-    FollowStanding(status);
-    const bool wants_aside =
-        runner_.WantsAside();  // Before the snapshot, which shows what came of it.
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     coordinator::View view{.catalog = snapshot->catalog(), .self = self_, .leading = leading};
     for (const replica::MemberStatus& member : status.members) {
@@ -399,8 +384,6 @@ class Engine::Parts {
           member.state == replica::State::kPrimary || member.state == replica::State::kSecondary;
       if (member.reachable && verified) view.reachable.insert(member.id);
     }
-    view.wants_aside = wants_aside && !aside_.standing().busy;
-    view.defers_writes = DefersWrites(*snapshot);
     AddProgress(*snapshot, view);
 
     std::vector<catalog::JobId> verdicts;
@@ -463,9 +446,7 @@ class Engine::Parts {
             tally.scanned + tally.rewritten + tally.merged + tally.drained + tally.compared;
       }
       if (local.begun) progress.percent = 1 + static_cast<int>(local.reading.tally.Percent());
-      // Under a deferral the indexes lag behind the log, so they prove nothing.
-      const bool readable = collection == nullptr || !collection->layout().deferral;
-      progress.complete = readable && IsComplete(snapshot, job) && !local.unsettled;
+      progress.complete = IsComplete(snapshot, job) && !local.unsettled;
       if (!progress.complete) continue;
       try {
         progress.objection = FindUnindexable(snapshot, job);
@@ -533,7 +514,6 @@ class Engine::Parts {
   std::vector<Wait> waits_;
   OpenBuilds open_builds_;
   std::atomic<bool> copying_ = false;
-  StepAside aside_;
   Exchange exchange_;
   Runner runner_;
   std::mutex lifecycle_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "job/migration/part_sizes.h"
+
 namespace underway::job {
 namespace {
 
@@ -10,12 +12,6 @@ constexpr double kSecondsPerRow = 0.15e-6;
 constexpr double kSecondsPerKeyByte = 4e-9;
 constexpr double kSecondsPerMigratedEntry = 0.5e-6;
 constexpr double kSecondsPerMigratedByte = 4e-9;
-
-// A member that frees its old copy as it goes.
-uint64_t LeastToMigrate(uint64_t live, uint64_t growth) {
-  constexpr uint64_t kSlackBytes = 128 << 20;
-  return growth + live / 6 + kSlackBytes;
-}
 
 }  // namespace
 
@@ -35,7 +31,7 @@ Estimate EstimateMigration(const store::CollectionView& collection, const catalo
   const uint64_t beside = live * 3 / 2 + growth;
   const auto entries = collection.count() * (std::ssize(collection.ReadyIndexes()) + to.version);
   return {.needed_bytes = beside,
-          .least_bytes = std::min(beside, LeastToMigrate(live, growth)),
+          .least_bytes = std::min(beside, PartSizes::Of(collection, growth).RoomToBegin()),
           .written_bytes = 2 * (live + growth),
           .core_seconds = kSecondsPerMigratedEntry * static_cast<double>(entries) +
                           kSecondsPerMigratedByte * static_cast<double>(collection.bytes())};

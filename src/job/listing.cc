@@ -25,7 +25,7 @@ std::map<catalog::JobId, catalog::Job> KnownJobs(const store::Snapshot& snapshot
       if (collection.CompleteIndex(index.id) || snapshot.catalog().FindJob(index.job)) continue;
       recall(index.job).index_names.push_back(index.spec.name);
     }
-    if ((collection.format() != definition.format || collection.layout().deferral) &&
+    if ((collection.format() != definition.format || collection.layout().HasMoved()) &&
         !jobs.contains(definition.migration)) {
       catalog::Job& job = recall(definition.migration);
       job.kind = catalog::JobKind::kMigration;
@@ -71,7 +71,7 @@ void AddUnfinished(bson::Builder& out, const store::CollectionView& collection,
                    const LocalState& local) {
   const Reading& reading = local.reading;
   const uint64_t total =
-      reading.phase == Phase::kQueued ? collection.count() : reading.tally.documents;
+      reading.phase == Phase::kQueued ? collection.count() : reading.tally.AllDocuments();
   out.Add("phase", kPhaseNames.at(static_cast<size_t>(reading.phase)));
   out.Add("docsDone", reading.high.scanned).Add("docsTotal", std::max(total, reading.high.scanned));
   out.Add("percent", reading.high.percent).Add("backlog", Backlog(local));
@@ -103,7 +103,7 @@ void AddFinished(bson::Builder& out, const catalog::Job& job, const LocalState& 
   } else {
     out.Add("phase", "done").Add("percent", 100.0);
   }
-  const uint64_t total = std::max(high.scanned, local.reading.tally.documents);
+  const uint64_t total = std::max(high.scanned, local.reading.tally.AllDocuments());
   const bool aborted = job.state == catalog::JobState::kAborted;
   out.Add("docsDone", aborted ? high.scanned : total).Add("docsTotal", total).Add("backlog", 0);
 }

@@ -404,7 +404,7 @@ void MergePass::Merge(std::span<const store::Target> targets,
     while (const std::optional<Range> piece = round.Claim()) {
       std::unique_ptr<Merger> merger = Open(runs.runs, *piece);
       const store::Target& target = targets[static_cast<uint8_t>(piece->begin[0])];
-      TableMerger table(env_, round, *merger, target, referenced, *piece);
+      TableMerger table(env_, round, *merger, target, referenced, *piece, holds_);
       table.Merge(stride, tables);
       speed_.Add(table.bytes());
       Park({table.FirstUnmerged(), piece->end}, std::move(merger));

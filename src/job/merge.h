@@ -35,6 +35,9 @@ class MergePass {
   MergePass(const Environment& env, const SegmentFiles& files, DiskSpeed& speed,
             ScanBuffers& buffers, std::span<const Run> runs);
 
+  // For targets that already have tables, which the frozen buffers may change.
+  void KeepDeletes() { holds_ = store::TableWriter::Holds::kChanges; }
+
   // Advances the set's consolidation.
   void Consolidate(RunSet& runs);
 
@@ -60,6 +63,7 @@ class MergePass {
   ScanBuffers& buffers_;
   std::vector<std::string> cuts_;
   uint64_t round_bytes_;
+  store::TableWriter::Holds holds_ = store::TableWriter::Holds::kEntries;
 
   // Opening a range reads a block of every run, so one that a round leaves unfinished stays open,
   // under its next key. Those are claimed first, so they never outnumber one round's workers.

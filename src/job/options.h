@@ -28,13 +28,13 @@ struct Options {
   std::filesystem::path progress_file;
   // Frees disk space that is worth less than a job's work. It is called before any is discarded.
   std::function<void()> make_room = [] {};
-  // Whether a backup or another member is copying the store, and so keeps its tables.
-  std::function<bool()> is_copied = [] { return false; };
   // With none, each build scans alone. It must outlive the jobs.
   Exchange* exchange = nullptr;
   // A smaller migration is merged whole, and then catches up as a build does. Slices (store::Slice)
   // keep the side buffers of a long merge small, but all workers wait for each one's drain.
   int64_t least_sliced_bytes = int64_t{32} << 30;
+  // If not 0, every migration goes in parts of this many stored bytes. It is for tests.
+  uint64_t part_bytes = 0;
   // A migration's scan is pipelined (scan.h) only on a limited disk, unless this is set. It gains
   // nothing on any other, so it is for tests. See journal/design/upkeep-beside-jobs.md.
   bool always_pipelines = false;

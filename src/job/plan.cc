@@ -6,6 +6,7 @@
 
 #include "index/keys.h"
 #include "job/checkpoint.h"
+#include "job/migration/part_sizes.h"
 #include "runtime/disk_ledger.h"
 
 namespace underway::job {
@@ -17,8 +18,8 @@ constexpr size_t kBytesEach = 128 << 10;  // Of documents and their keys.
 constexpr int64_t kSmallCollectionBytes = 256 << 20;
 // Up to here, the need of compactions grows with the store's tables.
 constexpr uint64_t kGrownReserveBytes = uint64_t{2} << 30;
-constexpr uint64_t kInPlaceSlackBytes = 128 << 20;  // For the deferred writes, and the log.
-constexpr uint64_t kMostReplayBytes = 256 << 20;
+// Smaller side buffers are not worth a level.
+constexpr uint64_t kLeastRelievedBytes = 1 << 20;
 // Of a migration. A pass that only adds indexes to the new copy counts its percent from 0 again.
 constexpr double kLaterPassShare = 0.1;
 
@@ -93,16 +94,25 @@ BuildBytes BytesToBuild(const store::CollectionView& collection, catalog::JobId 
   }
 }
 
+PartSizes PartsOf(const store::CollectionView& collection, CopySizes& sizes) {
+  return PartSizes::Of(collection, sizes.Growth(collection));
+}
+
 // A migration holds the new copy, and the runs that are not yet freed when it is nearly whole.
 uint64_t PeakBytes(const store::CollectionView& collection, const Work& work, CopySizes& sizes) {
   if (work.kind != Work::Kind::kMigrate) return BytesToBuild(collection, work.job).least;
+  if (work.in_parts) return PartsOf(collection, sizes).RoomToBegin();
   return LiveBytes(collection) * 3 / 2 + sizes.Growth(collection);
 }
 
-// A table goes once the scan has passed all of it, and a run's segment once the merge has.
-uint64_t UnfreedBytes(const store::CollectionView& collection) {
-  return collection.snapshot().OverlapBytes(collection.layout().live.documents().prefix) +
-         LiveBytes(collection) / 32;
+// Of the old indexes that a migration's next copy lacks.
+uint64_t MissingIndexBytes(const store::CollectionView& collection) {
+  uint64_t bytes = 0;
+  for (const catalog::IndexId index : collection.layout().MissingIndexes()) {
+    bytes +=
+        1 + collection.snapshot().StoredBytes(collection.layout().live.FindIndex(index)->prefix);
+  }
+  return bytes;
 }
 
 uint64_t RunBytes(const Checkpoint& saved) {
@@ -154,6 +164,9 @@ uint64_t BytesToCome(const store::CollectionView& collection, const Work& work,
   if (targets.empty() || targets[0].mode == store::Mode::kDrain) return 0;
   if (work.kind == Work::Kind::kBuild) {
     if (const std::optional<uint64_t> bytes = ProjectBuild(collection, work)) return *bytes;
+  } else if (collection.layout().frontier) {
+    const PartSizes parts = PartsOf(collection, sizes);
+    return work.in_parts ? parts.RoomForLeastPart() : parts.largest_index;
   }
   return Beyond(PeakBytes(collection, work, sizes), SavedBy(collection, work).bytes());
 }
@@ -168,22 +181,14 @@ uint64_t ClaimToCome(const store::CollectionView& collection, const Work& work,
   return std::max(expected, Beyond(BytesToBuild(collection, work.job).shared, RunBytes(*saved)));
 }
 
-// What the replay leaves for sweeps once the store has grown. See DiskLedger::RoomToFinish.
-uint64_t ReplayBytes(const DiskRoom& room, uint64_t growth) {
-  return std::min((room.compaction_bytes + growth) / 4, kMostReplayBytes);
-}
-
 // By how much new tables of that size raise the need of compactions.
 uint64_t CompactionGrowth(const DiskRoom& room, uint64_t tables) {
   return std::min(tables, Beyond(kGrownReserveBytes, room.compaction_bytes));
 }
 
-// A member that takes inserts must still take them after its turn, since nothing would undo that.
-// By then its runs are gone, and the whole growth is in tables.
-uint64_t LackForInserts(const DiskRoom& room, uint64_t growth, const Saved& saved) {
-  if (room.write_bytes == 0) return 0;
-  const uint64_t tables = Beyond(growth, saved.tables);
-  return Beyond(tables + CompactionGrowth(room, tables), room.write_bytes + saved.runs);
+std::string DiskNote(uint64_t needed, uint64_t free) {
+  return fmt::format("waiting for disk space: it needs {} MiB, and jobs may take {} MiB",
+                     (needed >> 20) + 1, free >> 20);
 }
 
 class Planner {
@@ -216,6 +221,10 @@ class Planner {
     return std::move(plan_);
   }
 
+  Work MigrationOf(const store::CollectionView& collection) && {
+    return Consider(collection, Work::Kind::kMigrate, collection.definition().migration).work;
+  }
+
   std::map<catalog::JobId, uint64_t> DocumentsLeft() && {
     std::map<catalog::JobId, uint64_t> left;
     for (const store::CollectionView& collection : snapshot_.unfinished()) {
@@ -226,7 +235,7 @@ class Planner {
         const std::optional<store::Copy>& next = collection.layout().next;
         if (work.kind == Work::Kind::kMigrate && next &&
             next->format == collection.definition().format &&
-            targets.size() < next->targets.size()) {
+            targets.size() < next->targets.size() && !work.in_parts) {
           share *= kLaterPassShare;
         }
         left[work.job] = static_cast<uint64_t>(share * static_cast<double>(collection.count()));
@@ -248,6 +257,8 @@ class Planner {
     candidate.targets = UnfinishedTargets(definition, collection.layout(), candidate.work);
     candidate.begun = kind == Work::Kind::kMigrate ? collection.layout().next.has_value()
                                                    : !candidate.targets.empty();
+    candidate.work.in_parts = kind == Work::Kind::kMigrate && collection.layout().frontier &&
+                              collection.layout().next->documents().mode != store::Mode::kDirect;
     const auto owner =
         candidate.targets.empty() ? owners_.end() : owners_.find(candidate.targets[0].prefix);
     std::string& record = candidate.work.record;
@@ -279,75 +290,44 @@ class Planner {
     std::ranges::stable_partition(candidates, &Candidate::begun);
     std::ranges::stable_partition(
         candidates, [&](const Candidate& each) { return enforced.contains(each.work.job); });
-    if (collection.format() != definition.format || collection.layout().next ||
-        collection.layout().deferral) {
+    if (collection.format() != definition.format || collection.layout().next) {
       candidates.push_back(Consider(collection, Work::Kind::kMigrate, definition.migration));
     }
     return candidates;
   }
 
-  void AddInPlace(const store::CollectionView& collection) {
-    std::vector<Candidate> candidates = Candidates(collection);
-    Work& work = candidates.back().work;
-    for (const Candidate& build : std::span(candidates).first(candidates.size() - 1)) {
-      plan_.unfinished[build.work.job] = {.stalled = true,
-                                          .note = fmt::format("held behind job {}", work.job)};
+  void Discard(const store::CollectionView& collection, const Work& work,
+               const std::vector<store::Target>& targets) {
+    Work& discard =
+        plan_.work.emplace_back(Work{Work::Kind::kDiscard, work.record, work.collection});
+    const bool migration = work.kind == Work::Kind::kMigrate;
+    for (const store::Target& target : migration ? collection.layout().next->targets : targets) {
+      discard.discarded.push_back(target.prefix);
     }
-    const store::Layout& layout = collection.layout();
-    const Standing& standing = inputs_.standing;
-    const catalog::Format& wanted = collection.definition().format;
-    // Until the release it can still serve again from the old copy.
-    const bool turns_back =
-        !layout.released() && !layout.deferral->replaying() &&
-        (!standing.has_turn || IsPaused(work) || collection.format() == wanted ||
-         (layout.next && layout.next->format != wanted) ||
-         !StillFitsInPlace(collection, work, *inputs_.sizes, inputs_.room));
-    work.way =
-        turns_back || layout.deferral->replaying() ? Work::Way::kReplay : Work::Way::kInPlace;
-    Unfinished& unfinished =
-        plan_.unfinished[work.job] = {.record = work.record, .begun = true, .may_switch = true};
-    unfinished.buffered = *collection.targets().front().buffered;
-    if (IsPaused(work) && !standing.needed &&
-        (layout.released() || collection.format() == wanted)) {
-      unfinished.note = kPaused;
-    } else if (inputs_.copying) {
-      unfinished.note = kCopying;
-    } else if (work.way == Work::Way::kInPlace && !layout.released()) {
-      unfinished.note = standing.wait;
-    } else if (!standing.majority_whole && FreesOldTables(layout)) {
-      unfinished.note = "waiting for a majority of other members to have whole copies";
-    }
-    if (!unfinished.note.empty() || orphans_.contains(work.record)) return;
-    plan_.in_place_bytes += static_cast<uint64_t>(collection.bytes()) / 8 + kInPlaceSlackBytes;
-    plan_.work.push_back(work);
-  }
-
-  static bool FreesOldTables(const store::Layout& layout) {
-    return layout.released() &&
-           (!layout.next || (layout.next->documents().mode == store::Mode::kBuffer &&
-                             !layout.next->documents().frozen));
   }
 
   void Add(const store::CollectionView& collection) {
-    if (collection.layout().deferral) return AddInPlace(collection);
     const std::optional<store::Copy>& next = collection.layout().next;
-    // The side buffer itself would soon fill the disk.
-    const bool no_room = !inputs_.room.keeps_begun;
+    const bool moved = collection.layout().HasMoved();
+    const bool swollen =
+        moved && BufferedBytes(collection) > std::max(kLeastRelievedBytes, inputs_.room.bytes / 2);
     std::optional<catalog::JobId> holder, begun_build;
     for (auto& [work, targets, begun] : Candidates(collection)) {
       const bool migration = work.kind == Work::Kind::kMigrate;
-      const bool unwanted = migration && next && next->format != collection.definition().format;
-      if (unwanted || (begun && no_room)) {
-        if (!unwanted) plan_.discards_for_space = true;
-        Work& discard =
-            plan_.work.emplace_back(Work{Work::Kind::kDiscard, work.record, work.collection});
-        for (const store::Target& target : migration ? next->targets : targets) {
-          discard.discarded.push_back(target.prefix);
-        }
-      }
-      if (migration && collection.format() == collection.definition().format) continue;
+      // Once documents have moved, the only way back is to finish first.
+      const bool unwanted =
+          migration && next && !moved && next->format != collection.definition().format;
+      const bool irrevocable = migration && moved && (work.in_parts || targets.empty());
+      // The side buffer itself would soon fill the disk.
+      const bool no_room = begun && !inputs_.room.keeps_begun && !irrevocable;
+      const bool discarded =
+          unwanted || no_room || (migration && Outgrows(collection, work, targets));
+      if (no_room && !unwanted) plan_.discards_for_space = true;
+      if (discarded) Discard(collection, work, targets);
+      if (discarded && migration && !unwanted) inputs_.sizes->SetOutgrown(work.job);
+      if (migration && !moved && collection.format() == collection.definition().format) continue;
       Unfinished& unfinished = plan_.unfinished[work.job] = {work.record, begun && !unwanted};
-      if (unwanted || (begun && no_room)) continue;
+      if (discarded) continue;
       for (const store::Target& target : targets) {
         unfinished.buffered += *collection.FindTarget(target.prefix)->buffered;
       }
@@ -373,11 +353,14 @@ class Planner {
         unfinished.note =
             fmt::format("held behind job {}{}", *begun_build, paused ? ", which is paused" : "");
       }
-      if (unfinished.stalled) unfinished.wants_aside = false;
-      if (!unfinished.note.empty()) continue;
-      if (unfinished.wants_aside && MayRelease()) {
-        work.way = Work::Way::kInPlace;
-        one_in_place_ = true;
+      unfinished.hurried = migration && swollen && !inputs_.copying;
+      if (unfinished.hurried && !unfinished.note.empty()) {
+        work.only_buffers = true;
+        std::erase_if(plan_.work, [&](const Work& other) {
+          return other.kind == Work::Kind::kBuild && other.collection == work.collection;
+        });
+      } else if (!unfinished.note.empty()) {
+        continue;
       }
       holder = work.job;
       claimed_[work.kind] += claim;
@@ -435,22 +418,29 @@ class Planner {
   // Estimates err low, and the store's reserve grows with the tables that jobs add.
   static uint64_t Slack(uint64_t claims) { return claims / 4; }
 
-  // The collection's tables then leave the store, and need no room for compactions.
-  uint64_t LackInPlace(const store::CollectionView& collection, const Work& work) const {
-    const uint64_t live = LiveBytes(collection);
-    const uint64_t whole = inputs_.sizes->Growth(collection);
-    const Saved saved = SavedBy(collection, work);
-    const uint64_t growth = Beyond(whole, saved.bytes());
-    const uint64_t to_copy = std::max(UnfreedBytes(collection), live / 6) + kInPlaceSlackBytes +
-                             Beyond(inputs_.room.compaction_bytes, live);
-    const uint64_t to_replay = ReplayBytes(inputs_.room, growth) + kInPlaceSlackBytes / 2;
-    // With some slack, so that it does not turn back at the first write.
-    return std::max(Beyond(growth + std::max(to_copy, to_replay), inputs_.room.in_place_bytes),
-                    LackForInserts(inputs_.room, whole + whole / 16, saved));
+  // Whether a whole second copy has run out of room for good, and should begin again in parts.
+  bool Outgrows(const store::CollectionView& collection, const Work& work,
+                const std::vector<store::Target>& targets) const try {
+    const store::Layout& layout = collection.layout();
+    return inputs_.may_move && inputs_.long_without_room && layout.next && !layout.frontier &&
+           !IsPaused(work) && BytesToCome(collection, work, targets, *inputs_.sizes) > 0 &&
+           PartsOf(collection, *inputs_.sizes).RoomToBegin() < SavedBy(collection, work).bytes();
+  } catch (const Error&) {  // Obstacle will report it.
+    return false;
   }
 
-  bool MayRelease() const {
-    return inputs_.standing.has_turn && inputs_.standing.wait.empty() && !one_in_place_;
+  // Of a migration that has not begun. It chooses the way, and returns the room which that needs.
+  uint64_t ChooseWay(const store::CollectionView& collection, Work& work) const {
+    const uint64_t growth = inputs_.sizes->Growth(collection);
+    const uint64_t beside = CompactionGrowth(inputs_.room, LiveBytes(collection) + growth) +
+                            PeakBytes(collection, work, *inputs_.sizes);
+    const bool fits = beside * (inputs_.sizes->HasOutgrown(work.job) ? 2 : 1) < inputs_.room.bytes;
+    if (!inputs_.may_move || (fits && !inputs_.prefers_parts)) return beside;
+    const PartSizes parts = PartsOf(collection, *inputs_.sizes);
+    const uint64_t needed =
+        CompactionGrowth(inputs_.room, growth + parts.indexes) + parts.RoomToBegin();
+    work.in_parts = needed < beside || inputs_.prefers_parts;
+    return work.in_parts ? needed : beside;
   }
 
   bool IsPaused(const Work& work) const {
@@ -459,7 +449,7 @@ class Planner {
   }
 
   // Sets `claim` to the room that the job takes if it begins now.
-  std::string Obstacle(const store::CollectionView& collection, const Work& work,
+  std::string Obstacle(const store::CollectionView& collection, Work& work,
                        const std::vector<store::Target>& targets, Unfinished& unfinished,
                        uint64_t& claim) {
     const bool migration = work.kind == Work::Kind::kMigrate;
@@ -469,40 +459,39 @@ class Planner {
     coordinator::Turns turns;
     if (migration) {
       turns = inputs_.turns(snapshot_.catalog(), collection.definition());
-      unfinished.may_switch = turns.to_switch;
+      // The turns are for the switch that is wanted.
+      const std::optional<store::Copy>& next = collection.layout().next;
+      unfinished.may_switch =
+          turns.to_switch || (next && next->format != collection.definition().format);
       // With less room than this, a heavy burst of writes could fill every member's disk at once.
-      unfinished.short_of_space = free < needed + (unfinished.begun ? live / 2 : 2 * live);
+      unfinished.short_of_space =
+          !collection.layout().frontier && free < needed + (unfinished.begun ? live / 2 : 2 * live);
     }
     if (IsPaused(work)) return kPaused;
     if (inputs_.copying) return kCopying;
     if (!unfinished.begun && migration) {
+      needed += ChooseWay(collection, work);
       claim = PeakBytes(collection, work, *inputs_.sizes);
-      needed += CompactionGrowth(inputs_.room, live + inputs_.sizes->Growth(collection)) + claim;
+      if (work.in_parts) unfinished.short_of_space = false;
     } else if (!unfinished.begun) {
       const BuildBytes bytes = BytesToBuild(collection, work.job);
       claim = bytes.shared;
       needed += bytes.least;  // That is already twice what it leaves.
     }
+    // After its parts it begins no index without room for the rest, which it could only discard.
+    const uint64_t indexes = migration && targets.empty() ? MissingIndexBytes(collection) : 0;
+    if (collection.layout().frontier && indexes > free) {
+      unfinished.stalled = true;
+      return DiskNote(indexes, free);
+    }
     // A drain needs no more room, and frees the side buffer.
     if (unfinished.begun && (targets.empty() || targets[0].mode == store::Mode::kDrain)) return {};
-    // Writes cannot be deferred while a build has begun, so a turn would never end.
-    const bool builds = std::ranges::any_of(collection.layout().live.targets, [](const auto& each) {
-      return each.mode != store::Mode::kDirect;
-    });
-    std::string advice = migration ? inputs_.standing.advice : "";
-    if (migration && inputs_.standing.may_ask && !builds) {
-      // One that has begun asks in good time, and goes on beside the old copy meanwhile.
-      const bool runs_out =
-          needed > free ||
-          (free < live / 8 && free < BytesToCome(collection, work, targets, *inputs_.sizes));
-      const uint64_t lack = runs_out ? LackInPlace(collection, work) : 0;
-      if (lack > 0)
-        advice = fmt::format(". With {} MiB more it migrates in place", (lack >> 20) + 1);
-      unfinished.wants_aside = runs_out && lack == 0;
-      if (unfinished.wants_aside && MayRelease()) return {};
-      if (unfinished.wants_aside && needed > free) {
-        return one_in_place_ ? "waiting for another migration in place" : inputs_.standing.wait;
-      }
+    if (unfinished.begun && work.in_parts) {
+      const store::Frontier& frontier = *collection.layout().frontier;
+      // A part that is under way goes on, since only its end gives the room back.
+      const bool between = frontier.moved == frontier.part_end && !targets[0].frozen;
+      if (between && frontier.moved != store::kPastAllKeys) NextPartBytes(collection, inputs_);
+      return {};
     }
     // Only the switch would make room, and that would start it again.
     if (needed > free && unfinished.begun && work.holds_up_switch &&
@@ -511,14 +500,15 @@ class Planner {
     }
     if (needed > free) {
       unfinished.stalled = true;
-      return fmt::format("waiting for disk space: it needs {} MiB, and jobs may take {} MiB{}",
-                         (needed >> 20) + 1, free >> 20, advice);
+      const bool upgrading = migration && !unfinished.begun && !inputs_.may_move;
+      return DiskNote(needed, free) +
+             (upgrading ? ". It needs less once every member has been upgraded" : "");
     }
     // So small a build is within the error of the others' estimates, and need not wait for them.
     const uint64_t negligible = migration ? 0 : free / 64;
     const uint64_t others = claim > negligible ? ClaimedAgainst(work) : 0;
     if ((others > 0 && std::max(needed, claim) + others + Slack(claim + others) > free) ||
-        (unfinished.begun && !unfinished.wants_aside && YieldsRoom(work))) {
+        (unfinished.begun && YieldsRoom(work))) {
       unfinished.stalled = true;
       return "waiting for other jobs to end, since they need the disk space that is free";
     }
@@ -534,7 +524,6 @@ class Planner {
 
   const store::Snapshot& snapshot_;
   const PlanInputs& inputs_;
-  bool one_in_place_ = DefersWrites(snapshot_);
   std::set<std::string> records_;
   std::map<store::Prefix, std::string> owners_;  // The record that names each target.
   std::set<std::string> orphans_;                // Records that nothing has claimed yet.
@@ -550,15 +539,21 @@ Plan MakePlan(const store::Snapshot& snapshot, const PlanInputs& inputs) {
   return Planner(snapshot, inputs).Make();
 }
 
-bool StillFitsInPlace(const store::CollectionView& collection, const Work& work, CopySizes& sizes,
-                      const DiskRoom& room) {
-  const uint64_t whole = sizes.Growth(collection);
-  const Saved saved = SavedBy(collection, work);
-  if (LackForInserts(room, whole, saved) > 0) return false;
-  const uint64_t growth = Beyond(whole, saved.bytes());
-  return std::max(UnfreedBytes(collection), ReplayBytes(room, growth)) + growth +
-             kInPlaceSlackBytes / 4 <=
-         room.in_place_bytes;
+uint64_t NextPartBytes(const store::CollectionView& collection, const PlanInputs& inputs) {
+  const PartSizes parts = PartsOf(collection, *inputs.sizes);
+  const DiskRoom& room = inputs.room;
+  const uint64_t bytes = parts.Next(room.bytes, Beyond(room.bytes, room.column_bytes));
+  // With the room that is left meanwhile, the parts would grow ever smaller.
+  if (inputs.keeps_moved && bytes <= parts.unmoved) {
+    Fail(Code::kOutOfDiskSpace,
+         "waiting for the room of the last part, which open cursors and snapshots can keep");
+  }
+  if (bytes == 0) Fail(Code::kOutOfDiskSpace, "{}", DiskNote(parts.RoomForLeastPart(), room.bytes));
+  return bytes;
+}
+
+Work MigrationOf(const store::CollectionView& collection) {
+  return Planner(collection.snapshot(), {}).MigrationOf(collection);
 }
 
 std::map<catalog::JobId, uint64_t> DocumentsLeft(const store::Snapshot& snapshot) {
@@ -571,16 +566,10 @@ bool IsComplete(const store::Snapshot& snapshot, const catalog::Job& job) {
   const catalog::Collection& definition = collection->definition();
   if (job.kind == catalog::JobKind::kMigration) {
     return definition.migration != job.id ||
-           (collection->format() == definition.format && !collection->layout().deferral);
+           (collection->format() == definition.format && !collection->layout().HasMoved());
   }
   return std::ranges::all_of(definition.indexes, [&](const catalog::Index& index) {
     return index.job != job.id || collection->CompleteIndex(index.id) != nullptr;
-  });
-}
-
-bool DefersWrites(const store::Snapshot& snapshot) {
-  return std::ranges::any_of(snapshot.unfinished(), [](const store::CollectionView& collection) {
-    return collection.layout().deferral.has_value();
   });
 }
 
@@ -606,10 +595,9 @@ uint64_t RoomToBuild(const store::CollectionView& collection, const catalog::Ind
 DiskRoom DiskRoom::Of(const runtime::DiskLedger& ledger) {
   return {.bytes = ledger.RoomAtBest(runtime::Claim::kJobs),
           .before_switch_bytes = ledger.RoomBeforeSwitch(/*at_best=*/true),
-          .in_place_bytes = ledger.RoomInPlace(/*at_best=*/true),
           .keeps_begun = ledger.RoomAtBest(runtime::Claim::kBegunJobs) > 0 || ledger.spares_jobs(),
           .compaction_bytes = ledger.need(runtime::Claim::kCompactions),
-          .write_bytes = ledger.RoomAtBest(runtime::Claim::kWrites)};
+          .column_bytes = ledger.held(runtime::Claim::kColumns)};
 }
 
 }  // namespace underway::job

@@ -3,7 +3,8 @@
 //
 // Invariant: one job at a time works on a collection, builds before a migration. The others keep
 // what they have done, and one that cannot work holds up no other, except that a build that has
-// begun holds up a migration, and a migration in place holds up every build.
+// begun holds up a migration. A migration that has moved documents is never discarded, and nothing
+// holds up the merging of its side buffers if they outgrow their room.
 #pragma once
 
 #include <algorithm>
@@ -31,15 +32,14 @@ struct Work {
     kDiscard,  // Drops the record, its files and the `discarded` targets.
   };
 
-  // Of a migration. See in_place.h.
-  enum class Way : uint8_t { kBeside, kInPlace, kReplay };
-
   Kind kind = Kind::kBuild;
   std::string record;  // The key of its checkpoint. No two run at once with the same.
   catalog::CollectionId collection = 0;
   catalog::JobId job = 0;
   std::vector<store::Prefix> discarded;  // One of the next copy stands for all of it.
-  Way way = Way::kBeside;
+  bool in_parts = false;  // A migration that has yet to move all of its documents in that way.
+  // It is held, so it ends the part under way or merges its side buffers, and begins no other part.
+  bool only_buffers = false;
   bool holds_up_switch = false;  // A build, whose work a migration's switch would lose.
 
   bool operator==(const Work&) const = default;
@@ -50,7 +50,7 @@ struct Unfinished {
   std::string record;
   bool begun = false;
   bool short_of_space = false;  // It migrates only in its turn.
-  bool wants_aside = false;     // It lacks the room to end beside the old copy.
+  bool hurried = false;         // Its side buffers outgrow their room, so no rate limit holds.
   bool may_switch = false;
   bool stalled = false;   // For want of disk space, or behind another job.
   uint64_t buffered = 0;  // The side records written for it since the store was opened.
@@ -61,7 +61,6 @@ struct Plan {
   std::vector<Work> work;
   std::map<catalog::JobId, Unfinished> unfinished;
   bool discards_for_space = false;
-  uint64_t in_place_bytes = 0;  // The room that migrations in place need.
 };
 
 using TurnsOf =
@@ -77,31 +76,18 @@ struct DiskRoom {
 
   uint64_t bytes = uint64_t{1} << 50;
   uint64_t before_switch_bytes = 0;
-  uint64_t in_place_bytes = 0;
   bool keeps_begun = true;
   uint64_t compaction_bytes = 0;
-  uint64_t write_bytes = 0;  // Above the line for inserts.
-};
-
-// How this member stands in its set. See step_aside.h.
-struct Standing {
-  bool may_ask = false;  // The set could spare it.
-  bool has_turn = false;
-  bool majority_whole = true;  // Of the other members' copies, as far as it knows.
-  bool aside = false;
-  bool needed = false;  // It follows no leader, so a turn must end as soon as it can.
-  bool busy = false;    // Its old copy has a long reader, so others should have the turn.
-  std::string wait;     // Why it may not release an old copy yet.
-  std::string advice;   // What would let it ask, if it may not.
-
-  bool operator==(const Standing&) const = default;
+  uint64_t column_bytes = 0;  // Of `bytes`, which column files would give up.
 };
 
 struct PlanInputs {
   DiskRoom room;
   // Jobs have had no room for so long that a migration's switch may be the only way to get any.
   bool long_without_room = false;
-  Standing standing;
+  bool may_move = false;       // Every member can read a store with a frontier.
+  bool keeps_moved = false;    // See Store::KeepsMoved.
+  bool prefers_parts = false;  // Even with room for a second copy.
   TurnsOf turns = EveryTurn;
   bool copying = false;                  // Another member's store is about to replace this one.
   std::vector<catalog::JobId> verdicts;  // Wanted, and not yet reached.
@@ -110,18 +96,18 @@ struct PlanInputs {
 
 Plan MakePlan(const store::Snapshot& snapshot, const PlanInputs& inputs);
 
-// Asked until the release. The deferred writes may have taken the slack that was meant for them.
-bool StillFitsInPlace(const store::CollectionView& collection, const Work& work, CopySizes& sizes,
-                      const DiskRoom& room);
+// The stored bytes of a migration's next part. Throws kOutOfDiskSpace, with a note, if it must
+// wait.
+uint64_t NextPartBytes(const store::CollectionView& collection, const PlanInputs& inputs);
+
+// Of a collection that has one to do, whether or not it may run.
+Work MigrationOf(const store::CollectionView& collection);
 
 // For each unfinished job: its collection's documents, times the share that its checkpoint leaves.
 std::map<catalog::JobId, uint64_t> DocumentsLeft(const store::Snapshot& snapshot);
 
 // Whether the snapshot holds all of the job's indexes, or the collection in its desired format.
 bool IsComplete(const store::Snapshot& snapshot, const catalog::Job& job);
-
-// Whether any collection is being migrated in place.
-bool DefersWrites(const store::Snapshot& snapshot);
 
 // Without so much room for jobs, a build of that index would not begin.
 uint64_t RoomToBuild(const store::CollectionView& collection, const catalog::IndexSpec& spec);

@@ -33,7 +33,11 @@ struct Tally {
   // Entries of either copy of a migration: in all, before the job last resumed, and since. Not
   // stored.
   uint64_t comparable = 0, compared_earlier = 0, compared = 0;
+  // In a migration by parts, all counts above are of one part. About how many documents come
+  // before and after it.
+  uint64_t earlier = 0, later = 0;
 
+  uint64_t AllDocuments() const { return earlier + documents + later; }
   // What one item of each phase counts for, in documents, toward the rate limit and `redone`.
   double EntryWeight() const;
   double SideRecordWeight() const;

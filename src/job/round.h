@@ -33,6 +33,7 @@ struct Environment {
   bool migration = false;
   bool in_place = false;
   bool holds_up_switch = false;  // See Work.
+  bool in_parts = false;         // Likewise.
 
   runtime::Task::Options TaskOptions() const;
   // As many as the options and the rate limit call for.

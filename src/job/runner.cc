@@ -11,7 +11,6 @@
 #include "job/build.h"
 #include "job/checkpoint.h"
 #include "job/dry_run.h"
-#include "job/migration/replay.h"
 #include "runtime/core_times.h"
 #include "runtime/disk_ledger.h"
 #include "store/indexes/finished_indexes.h"
@@ -161,7 +160,6 @@ LocalState Runner::State(catalog::JobId job) const {
     state.begun = it->second.begun;
     state.stalled = it->second.stalled;
     state.need = it->second.short_of_space ? Need::kCopyTurn : Need::kNothing;
-    if (it->second.wants_aside) state.need = Need::kAsideTurn;
   }
   for (const auto& [record, failure] : failures_) {
     // One that has since come as far as its switch needs a turn, which no stalled member gets.
@@ -199,12 +197,6 @@ void Runner::KeepProgress() {
   if (!options_.progress_file.empty()) WriteHighWaters(options_.progress_file, marks, sheets);
   lock.lock();
   high_waters_ = std::move(marks);
-}
-
-bool Runner::WantsAside() const {
-  const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(plan_.unfinished,
-                             [](const auto& job) { return job.second.wants_aside; });
 }
 
 bool Runner::Idle() const {
@@ -253,7 +245,9 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     it = it->second.ended ? tasks_.erase(it) : std::next(it);
   }
   const uint64_t wakes = wakes_;
-  PlanInputs inputs{.standing = hooks_.standing(),
+  PlanInputs inputs{.may_move = hooks_.may_move(),
+                    .keeps_moved = store_.KeepsMoved(),
+                    .prefers_parts = options_.part_bytes != 0,
                     .turns = hooks_.turns,
                     .copying = hooks_.copying(),
                     .sizes = sizes_};
@@ -277,9 +271,12 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
       plan = MakePlan(*snapshot, inputs);
     }
     if (std::ranges::any_of(plan.work, &Work::holds_up_switch)) had_room_at_ = Clock::now();
-    const bool writes = std::ranges::any_of(plan.work, Builds);
-    store_.ledger()->SetNeed(runtime::Claim::kJobs,
-                             writes ? std::max(kRoundBytes, plan.in_place_bytes) : 0);
+    // A part goes on below the line for jobs, so nothing need give way to its next round.
+    uint64_t need = 0;
+    for (const Work& work : plan.work) {
+      if (Builds(work)) need = std::max(need, work.in_parts ? 1 : kRoundBytes);
+    }
+    store_.ledger()->SetNeed(runtime::Claim::kJobs, need);
     wanted.insert(wanted.end(), plan.work.begin(), plan.work.end());
     DropComparisons(*snapshot, plan, wanted);
     if (replaying) plan.work.clear();
@@ -302,19 +299,17 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
 void Runner::DropComparisons(const store::Snapshot& snapshot, const Plan& plan,
                              const std::vector<Work>& wanted) {
   try {
-    OldTables::RemoveUnused(store_, wanted);
     for (const catalog::CollectionId id : store::DurableSnapshot::List(store_)) {
       const auto migrates = [&](const Work& work) {
         return work.kind == Work::Kind::kMigrate && work.collection == id;
       };
       if (std::ranges::any_of(wanted, migrates)) continue;
       const store::CollectionView* collection = snapshot.FindCollection(id);
-      const auto waiting =
-          collection != nullptr && (collection->layout().next || collection->layout().deferral)
-              ? plan.unfinished.find(collection->definition().migration)
-              : plan.unfinished.end();
+      const auto waiting = collection != nullptr && collection->layout().next
+                               ? plan.unfinished.find(collection->definition().migration)
+                               : plan.unfinished.end();
       if (waiting == plan.unfinished.end() ||
-          (waiting->second.short_of_space &&
+          ((waiting->second.short_of_space || collection->layout().frontier) &&
            store::DurableSnapshot::OwnShare(store_, id) > kMostReplacedShare)) {
         store::DurableSnapshot::Remove(store_, id);
       }
@@ -429,7 +424,8 @@ void Runner::Follow(const store::Snapshot& snapshot) {
     const auto [it, added] = tasks_.try_emplace(work.record);
     Task& task = it->second;
     const catalog::Job* job = snapshot.catalog().FindJob(work.job);
-    const bool hurried = work.way != Work::Way::kBeside && hooks_.standing().needed;
+    const auto unfinished = plan_.unfinished.find(work.job);
+    const bool hurried = unfinished != plan_.unfinished.end() && unfinished->second.hurried;
     task.throttle.SetRate(job != nullptr && !hurried ? job->docs_per_second : 0);
     if (!added) continue;
     task.work = work;
@@ -466,8 +462,9 @@ void Runner::Perform(Task& task) {
                         task.throttle,
                         *task.progress,
                         task.work.kind == Work::Kind::kMigrate,
-                        task.work.way != Work::Way::kBeside,
-                        task.work.holds_up_switch};
+                        /*in_place=*/false,
+                        task.work.holds_up_switch,
+                        task.work.in_parts};
   if (task.work.kind == Work::Kind::kDiscard) {
     if (!task.work.discarded.empty()) {
       LogInfo(
@@ -485,30 +482,21 @@ void Runner::Perform(Task& task) {
     });
     return;
   }
-  // False if it is interrupted first.
-  const auto finish = [&](auto& worker) {
-    bool more = true;
-    for (int rounds = 1; more && !task.throttle.interrupted(); ++rounds) {
-      more = worker.Advance();
-      // The first one's checkpoint is durable when the second ends.
-      if (rounds == 2) Recovered(task);
-    }
-    return !more;
+  const auto part_room = [&](const store::CollectionView& collection) {
+    return NextPartBytes(collection, {.room = DiskRoom::Of(store_.UpdateLedger()),
+                                      .keeps_moved = store_.KeepsMoved(),
+                                      .sizes = sizes_});
   };
-  if (task.work.way == Work::Way::kReplay) {
-    if (Replay replay(env, task.work.collection); finish(replay)) Settle(task);
-    return;
-  }
-  if (task.work.way == Work::Way::kInPlace) {
-    const auto fits = [&](const store::CollectionView& collection, uint64_t growth) {
-      sizes_->SetMeasured(collection, growth);
-      return StillFitsInPlace(collection, task.work, *sizes_, DiskRoom::Of(store_.UpdateLedger()));
-    };
-    if (Release release(env, task.work, fits); !finish(release)) return;
-  }
   Builder builder(env, task.work,
-                  {.await = [&] { return AwaitSwitch(task); }, .end = [this] { Wake(); }});
-  if (finish(builder)) Settle(task);
+                  {.await = [&] { return AwaitSwitch(task); }, .end = [this] { Wake(); }},
+                  part_room);
+  bool more = true;
+  for (int rounds = 1; more && !task.throttle.interrupted(); ++rounds) {
+    more = builder.Advance();
+    // The first one's checkpoint is durable when the second ends.
+    if (rounds == 2) Recovered(task);
+  }
+  if (!more) Settle(task);
   builder.Close();
 }
 

@@ -26,7 +26,7 @@ struct Hooks {
   TurnsOf turns = EveryTurn;
   // Whether the store is about to be replaced, so that work on it would be wasted.
   std::function<bool()> copying = [] { return false; };
-  std::function<Standing()> standing = [] { return Standing(); };
+  std::function<bool()> may_move = [] { return false; };  // See PlanInputs.
   // After a job's LocalState changes other than in its progress. No lock is held.
   std::function<void()> on_change = [] {};
 };
@@ -63,8 +63,6 @@ class Runner {
   LocalState State(catalog::JobId job) const;
   // At most half a second old.
   Timesheet TimeSpent(catalog::JobId job) const;
-  // Whether a migration lacks the room to end beside its old copy.
-  bool WantsAside() const;
   // Whether the last Wake has been acted on, and nothing is running or due to be tried again.
   bool Idle() const;
 

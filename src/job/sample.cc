@@ -15,9 +15,9 @@ constexpr int64_t kLongestGap = 1 << 19;
 
 }  // namespace
 
-Sample::Sample(store::Store& store, catalog::CollectionId collection, const column::Paths& paths,
+Sample::Sample(Current current, catalog::CollectionId collection, const column::Paths& paths,
                EntryMaker& maker)
-    : store_(store),
+    : current_(std::move(current)),
       collection_(collection),
       paths_(paths),
       maker_(maker),
@@ -57,7 +57,7 @@ void Sample::End() {
 }
 
 bool Sample::IsRight() {
-  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+  const std::shared_ptr<const store::Snapshot> snapshot = current_();
   const store::CollectionView& collection = FindCollection(*snapshot, collection_);
   Digest whole;
   int64_t left = 2 * kStretchDocuments;  // Any number may have been inserted between.

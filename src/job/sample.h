@@ -21,8 +21,10 @@ class WrongColumns : public Error {
 
 class Sample {
  public:
+  using Current = std::function<std::shared_ptr<const store::Snapshot>()>;
+
   // The arguments must outlive it. With whole `paths` it checks nothing.
-  Sample(store::Store& store, catalog::CollectionId collection, const column::Paths& paths,
+  Sample(Current current, catalog::CollectionId collection, const column::Paths& paths,
          EntryMaker& maker);
 
   // Call it at each document of a scan, and End after the last. Both may throw WrongColumns.
@@ -66,7 +68,7 @@ class Sample {
   bool IsRight();
   void DrawGap();
 
-  store::Store& store_;
+  const Current current_;
   const catalog::CollectionId collection_;
   const column::Paths& paths_;
   EntryMaker& maker_;

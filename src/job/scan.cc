@@ -148,7 +148,7 @@ class Scanner {
         buffer_(buffer),
         multikey_(shared.source.targets.functions.size()),
         maker_(shared.source.targets, shared.documents.paths(), shared.large_keys),
-        sample_(shared.env.store, shared.source.collection, shared.documents.paths(), maker_) {
+        sample_(shared.source.current, shared.source.collection, shared.documents.paths(), maker_) {
     if (shared.source.references) maker_.ReferToCached(shared.documents.Collection());
     if (const std::optional<uint8_t> slot = maker_.slot_of_rows()) {
       rows_.emplace(buffer, *slot, *shared.source.targets.functions[*slot]->generator());
@@ -273,7 +273,9 @@ class Scanner {
 
   void WriteRun() {
     const bool limited = runtime::Task::Current()->DiskIsLimited(runtime::kWrite);
-    const uint64_t segments = limited && !shared_.env.in_place ? kSegmentsPerTurn : kSegmentsPerRun;
+    const uint64_t segments = limited && !shared_.env.in_place && !shared_.env.in_parts
+                                  ? kSegmentsPerTurn
+                                  : kSegmentsPerRun;
     const uint64_t segment_bytes = copying_
                                        ? std::max(kLeastSegmentBytes, buffer_.bytes() / segments)
                                        : std::numeric_limits<uint64_t>::max();

@@ -34,6 +34,8 @@ class SharedScan;
 struct ScanSource {
   // Asked once for each round. A job passes the store's current one, so it pins none for long.
   std::function<std::shared_ptr<const store::Snapshot>()> snapshot;
+  // The store's current one, as the scan sees it.
+  std::function<std::shared_ptr<const store::Snapshot>()> current = snapshot;
   // Whether the table files alone, which are faster to read, hold a state that will serve.
   std::function<bool()> flushed = [] { return false; };
   catalog::CollectionId collection = 0;

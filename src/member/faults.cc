@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "base/logging.h"
 #include "base/pool.h"
+#include "job/migration/in_place.h"
 #include "log/mark.h"
 #include "log/scan.h"
 #include "member/directory_lock.h"
@@ -103,7 +104,7 @@ void Halt(const std::exception& fault) {
 std::unique_ptr<store::Store> OpenStore(const Options& options, Repair& repair) {
   if (fs::exists(DamageNote(options)) && HasOnlyCopy(options)) fs::remove(DamageNote(options));
   const auto open = [&] {
-    return std::make_unique<store::Store>(
+    auto store = std::make_unique<store::Store>(
         store::Options{.directory = StorePath(options.directory),
                        .cache_bytes = options.cache_bytes,
                        .threads = options.threads,
@@ -113,6 +114,9 @@ std::unique_ptr<store::Store> OpenStore(const Options& options, Repair& repair) 
                            }),
                        .on_fault = [&repair](const Error& fault) { repair.OnStoreFault(fault); },
                        .reserve_file = replica::Directory(options.directory).shelf / "RESERVE"});
+    job::FinishMigrationsInPlace(
+        *store, {.memory_bytes = options.job_memory_bytes, .threads = options.threads});
+    return store;
   };
   const replica::Directory directory(options.directory);
   std::string damage;

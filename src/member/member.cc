@@ -130,11 +130,7 @@ struct Member::Impl {
              {.memory_bytes = options.job_memory_bytes,
               .threads = options.threads,
               .progress_file = options.directory / kJobProgressName,
-              .make_room = query::TemporaryFile::RevokeAll,
-              .is_copied = [outgoing = replica::Directory(options.directory).outgoing] {
-                std::error_code none;
-                return !fs::is_empty(outgoing, none) && !none;
-              }}) {
+              .make_room = query::TemporaryFile::RevokeAll}) {
     applier.OnEntries([this](const auto& /*entries*/) { writer.OnApplied(); });
     query::TemporaryFile::ChargeTo(store->ledger());
     machine.FollowSetVersion([this] { return replica.set_version(); });

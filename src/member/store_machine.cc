@@ -15,8 +15,7 @@ size_t StoreMachine::ApplyWhile(std::span<const Committed> entries, const HasRoo
     return applier_.Apply(entries, has_room);
   } catch (const Error& error) {
     if (error.code() != Code::kDataCorruptionDetected) throw;
-    // Other damaged files are reported where the store finds them.
-    store_.RecheckSideBuffers();
+    // A damaged file is reported where the store finds it.
     throw store::Misfit(error);
   }
 }

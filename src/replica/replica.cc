@@ -57,8 +57,6 @@ void Replica::ReportUnhealthy(bool unhealthy) { driver_->tracker_.ReportUnhealth
 
 void Replica::ReportSwamped(bool swamped) { driver_->tracker_.ReportSwamped(swamped); }
 
-void Replica::StepAside(std::string reason) { driver_->tracker_.ReportAside(std::move(reason)); }
-
 void Replica::ReportIndexes(Term term, IndexRatings indexes) {
   driver_->node_.Use([&](raft::Node& node) { node.OnIndexes(term, std::move(indexes)); });
 }

@@ -145,9 +145,6 @@ class Replica {
   void ReportUnhealthy(bool unhealthy);
   // The same, because it lacks an index and cannot keep up with its reads.
   void ReportSwamped(bool swamped);
-  // The same, until it is called with no reason. A leader hands over, and this member is elected
-  // only if no other can be.
-  void StepAside(std::string reason);
   // On the leader of `term`, which hands over to a member that has more. See raft/fitness.h.
   void ReportIndexes(Term term, IndexRatings indexes);
   // Calls `listener` after each change of state, term, leader, WritableTerm or membership, on a

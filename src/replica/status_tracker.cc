@@ -100,20 +100,10 @@ void StatusTracker::Listen(std::function<void()> listener) {
   listeners_.push_back(std::move(listener));
 }
 
-void StatusTracker::ReportAside(std::string reason) {
-  const std::lock_guard lock(mutex_);
-  aside_reason_ = std::move(reason);
-}
-
 void StatusTracker::ReportRoom(const Room& room, uint64_t counted, Position last) {
   const std::lock_guard lock(mutex_);
   room_ = room;
   majority_room_.Update(status_.members, options_.self, room, counted, last);
-}
-
-std::string StatusTracker::AsideReason() const {
-  const std::lock_guard lock(mutex_);
-  return aside_reason_;
 }
 
 void StatusTracker::PutGossip(std::string& out) const {
@@ -286,16 +276,12 @@ void StatusTracker::Log(const Status& next, bool changed) {
 
 void StatusTracker::Update(const raft::Status& node, State state, Position spooled,
                            std::string_view trouble) {
-  const std::string aside = AsideReason();
   if (unhealthy_ && state == State::kSecondary) {
     state = State::kRecovering;
     trouble = "its store is damaged";
   } else if (state == State::kSecondary && IsDeafToUs(node.leader)) {
     state = State::kRecovering;
     trouble = "the leader does not hear it";
-  } else if (!aside.empty() && state == State::kSecondary) {
-    state = State::kRecovering;
-    trouble = aside;
   } else if (swamped_ && state == State::kSecondary) {
     state = State::kRecovering;
     trouble = "it lacks an index, and cannot keep up with its reads";

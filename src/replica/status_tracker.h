@@ -35,8 +35,6 @@ class StatusTracker {
   void ReportRoom(const Room& room, uint64_t counted, Position last);
   void ReportLastUnboundedCopy(uint64_t collection) { last_unbounded_copy_ = collection; }
   void ReportNeedsStandstill(bool needs) { needs_standstill_ = needs; }
-  void ReportAside(std::string reason);
-  bool aside() const { return !AsideReason().empty(); }
   // As at start. It is told while the log has no entry. Before the consensus thread runs.
   void NoteStoreHistory(const History& history) { store_history_ = history; }
   // See SetIsFull. Any thread.
@@ -74,7 +72,6 @@ class StatusTracker {
     bool too_old = false;
   };
 
-  std::string AsideReason() const;
   const Heard* HeardLately(const MemberId& member) const;
   MemberStatus Describe(const raft::ConfigMember& member) const;
   bool IsDeafToUs(const MemberId& member) const;
@@ -107,7 +104,6 @@ class StatusTracker {
   mutable std::mutex mutex_;
   Status status_;  // The consensus thread reads it without the lock.
   std::vector<std::function<void()>> listeners_;
-  std::string aside_reason_;
   Room room_;
 };
 

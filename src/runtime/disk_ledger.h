@@ -31,6 +31,7 @@ class DiskLedger {
   uint64_t need(Claim claim) const { return account(claim).need; }
   // What a claim would give back if it were short.
   void SetHeld(Claim claim, uint64_t bytes) { account(claim).held = bytes; }
+  uint64_t held(Claim claim) const { return account(claim).held; }
 
   // As last measured.
   void SetPressure(Pressure pressure) { pressure_ = pressure; }
@@ -49,16 +50,16 @@ class DiskLedger {
   uint64_t Room(Claim claim) const { return RoomWith(claim, 0); }
   // What it may write once the later claims have given way.
   uint64_t RoomAtBest(Claim claim) const;
-  // A migration in place frees as much as it writes, and cannot be given up. So it goes before
+  // A part of a migration frees as much as it writes, and cannot be given up. So it goes before
   // compactions, though it has no share in the reserve.
-  uint64_t RoomInPlace(bool at_best = false) const;
+  uint64_t RoomInPlace() const;
   // New entries leave the room to compact in pieces, without which nothing could be freed.
   uint64_t RoomForEntries() const;
   // What a compaction may write before any later claim has less room.
   uint64_t KeptForCompactions() const;
   // What the log may take and still leave the room to rewrite the largest table.
   uint64_t RoomBesideRewrite() const;
-  // A migration in place that has begun may take half of what entries leave, so that it can end.
+  // A part that has begun may take half of what entries leave, so that it can end.
   uint64_t RoomToFinish() const;
   // A build that holds up a migration goes on below the line for jobs, until it nears its discard.
   uint64_t RoomBeforeSwitch(bool at_best = false) const;

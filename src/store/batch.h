@@ -25,7 +25,7 @@ class Layer;
 
 struct DocumentChange {
   // Whether it is told as a change of the stored document.
-  bool is_relative() const { return !overlay.empty() || !patches.empty(); }
+  bool is_relative() const { return !overlay.empty(); }
 
   const CollectionView* collection = nullptr;  // In the snapshot before the step.
   std::string_view id_key;
@@ -33,14 +33,10 @@ struct DocumentChange {
   std::optional<bson::View> document;  // None if it is deleted.
   // If known: the fields of that snapshot's document that the collection's definition names.
   std::optional<bson::View> old_fields;
-  // Only if the change is deferred: patches (effect/patch.h) of the stored document, which follow
-  // those that were deferred earlier. If there are any, `document` is empty.
-  std::vector<std::string_view> patches;
-  uint64_t earlier_patches = 0;
   // The versions before `document` that the same step replaces, oldest first. They still mark the
   // indexes, since marks decide a query's order and members divide the log into different steps.
   std::vector<bson::View> superseded;
-  // If not empty, this gives the new document from the stored one, after any patches. `document`
+  // If not empty, this gives the new document from the stored one. `document`
   // then has at least the fields that the definition names, or is empty if those are not known.
   std::string_view overlay;
   // The overlay changes none of those fields. `document` then has only _id, and the cluster field
@@ -59,10 +55,10 @@ class Batch {
   // Like Change, but false for a delete that would leave entries over were it not for the layer.
   // The caller must then withdraw what it has put there, and make the change without a layer.
   bool TryChange(const DocumentChange& change);
-  // Like Change, but it is never deferred, and speaks of the document as the copies hold it.
+  // Like Change, for a whole document, but it keeps no marks of the versions that it replaces.
   void ChangeStored(const DocumentChange& change);
   // Reads the document that the change finds, and makes the change one from that to a whole
-  // document. The change then borrows the other two. It must not be deferred.
+  // document. The change then borrows the other two.
   static void Fold(DocumentChange& change, Record& stored, std::string& whole);
   static bool DefinitionNamesAllKeys(const CollectionView& collection);
   // An empty value deletes.
@@ -100,7 +96,6 @@ class Batch {
 
   static const Schema& SchemaOf(const Snapshot& snapshot) { return *snapshot.schema_; }
 
-  bool Defer(const DocumentChange& change);
   // If so, it leaves the document's key in `new_`.
   bool MayStoreOverlay(const DocumentChange& change);
   void ChangeByOverlay(const DocumentChange& change);
@@ -110,7 +105,7 @@ class Batch {
   void MarkSuperseded(const DocumentChange& change);
   void BufferSuperseded(const DocumentChange& change, const BoundTarget& bound);
   void Mark(const BoundTarget& bound, uint32_t bits);
-  void MarkUnfed(const DocumentChange& change, bool deferred);
+  void MarkUnfed(const DocumentChange& change);
   // See CollectionSchema::kept_marks.
   void KeepMarks(const CollectionSchema& schema, catalog::IndexId index, uint32_t bits);
   void ForgetMarks(const CollectionSchema& schema, catalog::IndexId index);

@@ -3,8 +3,8 @@
 // Invariant: an index is marked by every version of a document that existed since its build began
 // in the log, whenever this member built or migrated it, and however it divided the log into steps.
 // A version that is gone before a target sees it marks a record of the store instead. Where a
-// member cannot know a version, as in its turn in place, write/mark_sharing.h brings it the others'
-// marks.
+// member cannot know a version, as in a turn in place under 0.6.1, write/mark_sharing.h brings it
+// the others' marks.
 #include <algorithm>
 #include <bit>
 
@@ -58,17 +58,17 @@ void Batch::Mark(const BoundTarget& bound, uint32_t bits) {
   layer_ = layer;
 }
 
-// Follows DiffAll, unless the change is deferred. Its old version may then be unknown, so the new
-// one counts too. So does a new version in a layer, which marks a target even if it is withdrawn.
-void Batch::MarkUnfed(const DocumentChange& change, bool deferred) {
+// Follows DiffAll. A new version in a layer counts too, since it marks a target even if it is
+// withdrawn.
+void Batch::MarkUnfed(const DocumentChange& change) {
   const CollectionView& collection = *change.collection;
   const CollectionSchema& schema = *collection.schema_;
   if (scratch_ || schema.unfed.empty()) return;
   std::optional<bson::View> old = change.existed ? change.old_fields : std::nullopt;
-  if (change.existed && !old && !deferred) {
+  if (change.existed && !old) {
     if (collection.targets().size() > 1) {
       old = old_.document;
-    } else if (collection.FindStored(change.id_key, stored_)) {
+    } else if (collection.FindById(change.id_key, stored_)) {
       old = stored_.document();
     }
   }
@@ -90,7 +90,7 @@ void Batch::MarkUnfed(const DocumentChange& change, bool deferred) {
     };
     if (old) mark(*old, last);
     for (const bson::View version : change.superseded) mark(version, last);
-    if ((deferred || layer_ != nullptr) && !last.empty()) mark(last, bson::View());
+    if (layer_ != nullptr && !last.empty()) mark(last, bson::View());
     KeepMarks(schema, unfed.index, bits);
   }
 }

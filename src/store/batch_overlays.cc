@@ -27,7 +27,7 @@ std::string StoredKey(Prefix documents, const DocumentKey& key) {
 
 void Batch::Fold(DocumentChange& change, Record& stored, std::string& whole) {
   const CollectionView& collection = *change.collection;
-  const bool found = collection.FindStored(change.id_key, stored);
+  const bool found = collection.FindById(change.id_key, stored);
   if (!found) {
     Fail(Code::kDataCorruptionDetected, "the log changes a document that {} lacks, with key {}",
          collection.definition().ns, Hex(change.id_key));
@@ -51,7 +51,7 @@ bool Batch::MayStoreOverlay(const DocumentChange& change) {
   const CollectionView& collection = *change.collection;
   const Copy& live = collection.layout().live;
   // A new copy takes whole documents.
-  if (collection.layout().next) return false;
+  if (collection.layout().next && !collection.layout().NextSkips(change.id_key)) return false;
   CHECK(live.documents().mode == Mode::kDirect && !scratch_ && layer_ == nullptr);
   const bool id_is_enough = change.keeps_keys && live.format.version == 1;
   if (!id_is_enough && !(change.old_fields && DefinitionNamesAllKeys(collection))) return false;
@@ -85,7 +85,7 @@ void Batch::ChangeByOverlay(const DocumentChange& change) {
   if (change.keeps_keys) return;
   MarkSuperseded(change);
   DiffAll(change, /*may_leave_over=*/false);
-  MarkUnfed(change, /*deferred=*/false);
+  MarkUnfed(change);
 }
 
 }  // namespace underway::store

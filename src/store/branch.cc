@@ -11,11 +11,12 @@ namespace {
 
 bool Unfinished(const Target& target) { return target.mode != Mode::kDirect; }
 
-// Without the targets that a job is still making, which no query reads.
+// Without the indexes that a job is still making, which no query reads. A branch writes nothing to
+// a next copy, but may have to read it.
 Layout Finished(Layout layout) {
-  layout.next.reset();
   std::erase_if(layout.live.targets, Unfinished);
-  return layout;
+  if (layout.HasMoved()) return layout;
+  return {.live = std::move(layout.live), .partial = layout.partial};
 }
 
 }  // namespace
@@ -37,7 +38,7 @@ void Branch::AddCollection(const CollectionView& later, catalog::CollectionId id
   auto schema = std::make_shared<Schema>(*view_->schema_);
   schema->catalog = std::move(catalog);
   // Under its own prefixes the base would show the tables that a job has ingested since.
-  Layout layout = Finished(collection.layout);
+  Layout layout = Finished({.live = collection.layout.live});
   for (Target& target : layout.live.targets) target.prefix.id = unused_prefix_++;
   schema->Put(std::make_shared<CollectionSchema>(std::move(definition), std::move(layout),
                                                  *schema->catalog, *base_->database_, nullptr,
@@ -54,7 +55,7 @@ void Branch::Write(catalog::CollectionId id, std::span<const Change> changes) {
     return schema;
   };
   if (const Layout& layout = view_->FindCollection(id)->layout();
-      layout.next || std::ranges::any_of(layout.live.targets, Unfinished)) {
+      (layout.next && !layout.HasMoved()) || std::ranges::any_of(layout.live.targets, Unfinished)) {
     Publish(rebind({}), view_->totals_);
   }
   Unshare();

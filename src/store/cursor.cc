@@ -4,6 +4,7 @@
 
 #include "engine/table_reads.h"
 #include "store/database.h"
+#include "store/documents/moved_documents.h"
 #include "store/layers/layer_iterator.h"
 #include "store/rocks.h"
 #include "store/schema.h"
@@ -70,17 +71,23 @@ struct Cursor::State {
   rocksdb::Iterator& Iterator() {
     if (!iterator || OutgrewLimit()) {
       options.max_skippable_internal_keys = IsInline() ? kMaxInlineSkips : 0;
-      const auto open = [this](const rocksdb::ReadOptions& bounded) {
-        std::unique_ptr<rocksdb::Iterator> stored(
-            database->db().NewIterator(bounded, database->handle(family)));
-        return Over(std::move(stored), settling, bounded);
-      };
-      const uint64_t least = options.fill_cache ? kLeastGapTombstones : kLeastScannedGapTombstones;
-      iterator = uses_gaps ? OverGaps(open, database->gaps(), family, epoch, options, least)
-                           : open(options);
+      const auto open = [this](const rocksdb::ReadOptions& bounded) { return Stored(bounded); };
+      const Direction direction = forward ? Direction::kForward : Direction::kBackward;
+      iterator =
+          moved != nullptr ? moved->Over(open, *snapshot, options, direction) : open(options);
       iterator = Over(std::move(iterator), changes, options);
     }
     return *iterator;
+  }
+  std::unique_ptr<rocksdb::Iterator> Stored(const rocksdb::ReadOptions& bounds) const {
+    const auto open = [this](const rocksdb::ReadOptions& bounded) {
+      std::unique_ptr<rocksdb::Iterator> stored(
+          database->db().NewIterator(bounded, database->handle(family)));
+      return Over(std::move(stored), settling, bounded);
+    };
+    const uint64_t least = bounds.fill_cache ? kLeastGapTombstones : kLeastScannedGapTombstones;
+    return uses_gaps ? OverGaps(open, database->gaps(), family, epoch, bounds, least)
+                     : open(bounds);
   }
   std::unique_ptr<rocksdb::Iterator> Over(std::unique_ptr<rocksdb::Iterator> base,
                                           const Layer* layer,
@@ -108,10 +115,10 @@ struct Cursor::State {
 
   // Forward, to the first key at or after `edge`. Backward, to the last key before it.
   void SeekTo(std::string_view edge) {
-    rocksdb::Iterator& moved = Iterator();
-    if (forward) return moved.Seek(edge);
-    moved.SeekForPrev(edge);
-    if (moved.Valid() && moved.key() == edge) moved.Prev();
+    rocksdb::Iterator& opened = Iterator();
+    if (forward) return opened.Seek(edge);
+    opened.SeekForPrev(edge);
+    if (opened.Valid() && opened.key() == edge) opened.Prev();
   }
   void SeekToStart() { SeekTo(forward ? begin : end); }
   void Step() const { forward ? iterator->Next() : iterator->Prev(); }
@@ -129,6 +136,7 @@ struct Cursor::State {
   rocksdb::ReadOptions options = BaseReadOptions();
   std::vector<Hidden> hidden;  // An index's leftovers.
   bool uses_gaps = false;
+  const MovedDocuments* moved = nullptr;
   std::string parked_at;
   Head head;
   // Set while the cursor is in `head`: the entries after its own. Any iterator is at the last.
@@ -154,6 +162,9 @@ Cursor::Cursor(const Snapshot& snapshot, Family family, std::string_view base, D
   // Only over a section of a complete target, which no ingest can fill unnoticed.
   state_->uses_gaps =
       HasPrefixes(family) && family != Family::kSide && base.size() > sizeof(Prefix::id) && !filter;
+  if (HoldsDocuments(family)) {
+    state_->moved = MovedDocuments::Of(snapshot, {family, LoadBigEndian32(base.data())});
+  }
   options.table_filter = std::move(filter);
   options.fill_cache = access == Access::kCached;
   if (access == Access::kBulk && state_->forward) {

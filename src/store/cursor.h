@@ -62,6 +62,7 @@ class Record {
   bson::View document() const { return bson::View(bytes()); }
 
  private:
+  friend class MovedDocuments;
   friend class Snapshot;
 
   std::unique_ptr<rocksdb::PinnableSlice> slice_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace underway::store {
 
 const Target* Copy::Find(Prefix prefix) const {
@@ -24,6 +26,21 @@ bool Copy::Completes(catalog::IndexId index) const {
 const Target* Layout::Find(Prefix prefix) const {
   const Target* found = live.Find(prefix);
   return found == nullptr && next ? next->Find(prefix) : found;
+}
+
+// All targets of a copy skip alike, and only in format 1, where an id is a key.
+bool Layout::NextSkips(std::string_view id_key) const {
+  if (live.format.version != 1) return false;
+  if (frontier) return id_key >= frontier->part_end;
+  const std::optional<std::string>& mark = next->documents().skip_from;
+  return mark && id_key >= *mark;
+}
+
+const Target& Layout::locator() const {
+  const TargetKind kind = live.format.version == 1 ? TargetKind::kIds : TargetKind::kLocator;
+  const auto found = std::ranges::find(next->targets, kind, &Target::kind);
+  CHECK(found != next->targets.end());
+  return *found;
 }
 
 std::vector<catalog::IndexId> Layout::MissingIndexes() const {

@@ -4,7 +4,8 @@
 // Invariants:
 // - A prefix is never reused. One that leaves the layout is garbage, and is freed once a barrier
 //   covers its leaving and every snapshot from its lifetime has closed.
-// - A target in direct mode holds exactly the entries of the documents.
+// - A target in direct mode holds exactly the entries of the documents, but for those that have
+//   moved: see Frontier.
 #pragma once
 
 #include <cstdint>
@@ -47,7 +48,8 @@ enum class Mode : uint8_t {
   kDirect,  // To `prefix`. The target is complete.
 };
 
-enum class TargetKind : uint8_t { kDocuments, kIds, kIndex };
+// A locator maps each document's key in the live copy to its cluster key in the next one.
+enum class TargetKind : uint8_t { kDocuments, kIds, kIndex, kLocator };
 
 // A large target is merged and drained one slice at a time, so that the drain gets only what was
 // written to a slice during its own merge. The target's mode then holds only for the entry keys in
@@ -75,7 +77,8 @@ struct Target {
   bool operator==(const Target&) const = default;
 };
 
-// A collection in one format: its documents first, then in format 2 its ids, then its indexes.
+// A collection in one format: its documents first, then in format 2 its ids, then any locator,
+// then its indexes.
 struct Copy {
   catalog::Format format;
   std::vector<Target> targets;
@@ -89,14 +92,14 @@ struct Copy {
   bool Completes(catalog::IndexId index) const;  // Whether it has that index, in direct mode.
 };
 
-// While a member migrates in place, apply sends the changes of documents to a buffer (deferred.h)
-// instead of to the copies. Those then lag behind the log, so no request may read the collection.
+// Releases up to 0.6.1 could migrate in place, and meanwhile sent the changes of documents to a
+// buffer (deferred.h) instead of to the copies. A member finishes that before it applies or serves
+// anything: see job/migration/in_place.h.
 struct Deferral {
   Prefix buffer;
-  std::string
-      from;  // The changes of lesser _id keys have been replayed, and go to the copies again.
+  std::string from;       // The changes of lesser _id keys have been replayed.
   int64_t documents = 0;  // When it began.
-  // From Step::ReleaseLive until the switch, the live copy is empty. These are then the prefix that
+  // From its release until the switch, the live copy is empty. These are then the prefix that
   // its documents had, and the sum of their checksums.
   Prefix released;
   uint64_t checksums = 0;
@@ -105,16 +108,39 @@ struct Deferral {
   bool operator==(const Deferral&) const = default;
 };
 
+// Above every document key.
+inline constexpr std::string_view kPastAllKeys = "\xff\xff\xff\xff\xff\xff\xff\xff";
+
+// A migration in parts moves one range of the live copy's document keys at a time into the next
+// copy, and frees it. The live copy's ids and indexes stay whole, and so do its keys and its order.
+// Only documents/moved_documents.h knows how to read what has moved.
+//
+// Invariant: the next copy's documents and its locator, with their side buffers on top, hold
+// exactly the documents whose live keys are below `moved`. Their other entries mean nothing yet.
+struct Frontier {
+  std::string moved;
+  std::string part_end;         // The part under way reaches from `moved` to here.
+  uint64_t earlier_tables = 0;  // No table with a number up to this one was written for that part.
+
+  bool operator==(const Frontier&) const = default;
+};
+
 struct Layout {
-  Copy live;                 // Serves reads.
-  std::optional<Copy> next;  // Being built by a migration.
+  Copy live;                         // Serves reads.
+  std::optional<Copy> next;          // Being built by a migration.
+  std::optional<Frontier> frontier;  // Only with `next`.
   std::optional<Deferral> deferral;
   // Only in a salvage, and never stored: some documents that the totals count are absent. Apply
   // leaves such a document absent, unless a write gives all of it.
   bool partial = false;
 
   bool released() const { return deferral && deferral->released; }
-  bool Defers(std::string_view id_key) const { return deferral && id_key >= deferral->from; }
+  // Whether the next copy is the only one of some documents, and so cannot be given up.
+  bool HasMoved() const { return frontier && !frontier->moved.empty(); }
+  // Whether a change of that document need not reach the next copy, since a scan is yet to come.
+  bool NextSkips(std::string_view id_key) const;
+  // With a frontier. From format 1 it is the next copy's ids.
+  const Target& locator() const;
   // In either copy.
   const Target* Find(Prefix prefix) const;
   // The indexes that are complete in the live copy and absent from the next, which must exist.

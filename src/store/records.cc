@@ -42,9 +42,16 @@ void Fields(Deferral& deferral, auto&& field) {
   field("checksums", deferral.checksums);
 }
 
+void Fields(Frontier& frontier, auto&& field) {
+  field("moved", frontier.moved);
+  field("partEnd", frontier.part_end);
+  field("earlierTables", frontier.earlier_tables);
+}
+
 void Fields(Layout& layout, auto&& field) {
   field("live", layout.live);
   field("next", layout.next);
+  field("frontier", layout.frontier);
   field("deferral", layout.deferral);
 }
 

@@ -4,6 +4,7 @@
 
 #include "engine/key_filters.h"
 #include "store/database.h"
+#include "store/documents/moved_documents.h"
 #include "store/rocks.h"
 
 namespace underway::store {
@@ -42,7 +43,7 @@ std::map<catalog::IndexId, uint32_t> ReadKeptMarks(const Database& database,
   return marks;
 }
 
-BoundTarget Bind(const Target& target, const catalog::Collection& definition,
+BoundTarget Bind(const Target& target, const catalog::Collection& definition, const Copy& live,
                  const Database& database, const CollectionSchema* earlier) {
   BoundTarget bound{.target = target};
   if (earlier != nullptr) {
@@ -56,7 +57,10 @@ BoundTarget Bind(const Target& target, const catalog::Collection& definition,
   if (!bound.function) {
     const catalog::Index* index = definition.FindIndex(target.index);
     CHECK((index != nullptr) == (target.kind == TargetKind::kIndex));
-    bound.function = std::make_shared<TargetFunction>(target.kind, index ? &index->spec : nullptr);
+    bound.function =
+        target.kind == TargetKind::kLocator
+            ? std::make_shared<TargetFunction>(live)
+            : std::make_shared<TargetFunction>(target.kind, index ? &index->spec : nullptr);
   }
   if (target.mode == Mode::kDirect) bound.multikey = ReadMultikey(database, target.prefix);
   return bound;
@@ -92,7 +96,8 @@ CollectionSchema::CollectionSchema(std::shared_ptr<const catalog::Collection> de
                    : ReadKeptMarks(database, definition->id);
   const auto bind_copy = [&](const Copy& copy, bool live) {
     for (const Target& target : copy.targets) {
-      BoundTarget& bound = targets.emplace_back(Bind(target, *definition, database, earlier));
+      BoundTarget& bound =
+          targets.emplace_back(Bind(target, *definition, layout.live, database, earlier));
       bound.live = live;
       const catalog::Index* index = definition->FindIndex(target.index);
       if (target.kind == TargetKind::kIndex && index != nullptr && index->spec.unique) {
@@ -148,11 +153,11 @@ uint32_t CollectionSchema::KeptMarks(catalog::IndexId index) const {
 }
 
 void CollectionSchema::ListUnfed(const CollectionSchema* earlier) {
-  if (desired.format.version == 2 && (layout.deferral || layout.live.format != desired.format)) {
+  if (desired.format.version == 2 && layout.live.format != desired.format) {
     unfed.emplace_back();
   }
   for (const catalog::Index& index : definition->indexes) {
-    if (!layout.deferral && layout.live.Completes(index.id)) continue;
+    if (layout.live.Completes(index.id)) continue;
     Unfed& added = unfed.emplace_back(index.id);
     for (const BoundTarget& bound : targets) {
       if (bound.target.index == index.id) added.function = bound.function;
@@ -170,6 +175,7 @@ void Schema::Put(const std::shared_ptr<const CollectionSchema>& collection) {
   if (const CollectionSchema* old = Find(definition.id)) {
     for (const BoundTarget& bound : old->targets) {
       buffering.Erase(bound.target.prefix.id);
+      moved.Erase(bound.target.prefix.id);
       if (!collection->layout.Find(bound.target.prefix)) owners.Erase(bound.target.prefix.id);
     }
   }
@@ -180,6 +186,11 @@ void Schema::Put(const std::shared_ptr<const CollectionSchema>& collection) {
   }
   collections.Put(definition.id, collection);
   const Layout& layout = collection->layout;
+  if (layout.HasMoved()) {
+    moved.Put(layout.live.documents().prefix.id, std::make_shared<MovedDocuments>(layout));
+    buffering.Put(layout.next->documents().prefix.id,
+                  {});  // Its parts are merged after the switch.
+  }
   const auto complete = [&](const catalog::Index& index) {
     return layout.live.Completes(index.id);
   };
@@ -189,6 +200,8 @@ void Schema::Put(const std::shared_ptr<const CollectionSchema>& collection) {
   } else {
     unfinished.Erase(definition.id);
   }
+  with_frontier.Erase(definition.id);
+  if (layout.frontier) with_frontier.Put(definition.id, {});
   if (layout.HasUnboundedCopy()) {
     with_unbounded_copy.Put(definition.id, {});
   } else {
@@ -202,9 +215,11 @@ void Schema::Erase(catalog::CollectionId id) {
   for (const BoundTarget& bound : Find(id)->targets) {
     owners.Erase(bound.target.prefix.id);
     buffering.Erase(bound.target.prefix.id);
+    moved.Erase(bound.target.prefix.id);
   }
   collections.Erase(id);
   unfinished.Erase(id);
+  with_frontier.Erase(id);
   with_unbounded_copy.Erase(id);
   with_unlogged_marks.Erase(id);
 }
@@ -252,6 +267,9 @@ std::shared_ptr<const Snapshot> LoadSnapshot(const std::shared_ptr<Database>& da
     if (stored) totals.Put(definition->id, records::DecodeTotals(*stored));
   }
 
+  for (const auto& [id, moved] : schema->moved) {
+    database->remover().SetFreed(moved->begin(), moved->end());
+  }
   database->remover().SetTorn(schema->UnusedPrefixes({}));
 
   const std::optional<std::string> stored = read(records::kPositionKey);

@@ -75,15 +75,17 @@ struct Schema {
   records::Prefixes prefixes;
   Garbage garbage;
   Leftovers leftovers;
-  std::optional<std::set<catalog::CollectionId>> closed;  // Only in one made by Store::Without.
-  uint64_t leftovers_changes = 0;                         // Since the store was opened.
+  uint64_t leftovers_changes = 0;  // Since the store was opened.
   // Only Put and Erase change these.
   PersistentMap<catalog::CollectionId, std::shared_ptr<const CollectionSchema>> collections;
   PersistentMap<catalog::CollectionId, std::monostate> unfinished;
+  PersistentMap<catalog::CollectionId, std::monostate> with_frontier;
   PersistentMap<catalog::CollectionId, std::monostate> with_unbounded_copy;
   PersistentMap<catalog::CollectionId, std::monostate> with_unlogged_marks;
   PersistentMap<uint32_t, catalog::CollectionId> owners;  // By the id of a target's prefix.
-  PersistentMap<uint32_t, std::monostate> buffering;      // Likewise: the targets in buffer mode.
+  PersistentMap<uint32_t, std::monostate> buffering;  // Likewise: the targets that ingests fill.
+  // Likewise: the live copies of which documents have moved.
+  PersistentMap<uint32_t, std::shared_ptr<const MovedDocuments>> moved;
 };
 
 // The state that a newly opened database holds.

@@ -8,6 +8,7 @@
 #include "base/operation.h"
 #include "engine/block_reads.h"
 #include "store/database.h"
+#include "store/documents/moved_documents.h"
 #include "store/rocks.h"
 #include "store/schema.h"
 
@@ -33,11 +34,6 @@ Prefix IdsPrefix(const Layout& layout) {
   return layout.live.targets[1].prefix;
 }
 
-[[noreturn]] void FailDeferred(const CollectionView& collection) {
-  Fail(Code::kNotPrimaryOrSecondary, "this member is migrating {} in place, and cannot read it",
-       collection.definition().ns);
-}
-
 }  // namespace
 
 const catalog::Collection& CollectionView::definition() const { return *schema_->definition; }
@@ -49,11 +45,6 @@ bool CollectionView::cluster_multikey() const { return schema_->cluster_multikey
 uint64_t CollectionView::writes_for_jobs() const { return *schema_->writes_for_jobs; }
 
 bool CollectionView::FindById(std::string_view id_key, Record& record) const {
-  if (layout().Defers(id_key)) FailDeferred(*this);
-  return FindStored(id_key, record);
-}
-
-bool CollectionView::FindStored(std::string_view id_key, Record& record) const {
   if (format().version == 1) return Fetch(id_key, record);
   const Prefix ids = IdsPrefix(layout());
   if (!snapshot_->Read(ids.family, SectionBase(ids, Section::kData), id_key, record,
@@ -90,10 +81,14 @@ void CollectionView::Prefetch(std::span<const std::string_view> doc_keys) const 
     Operation probe;
     probe.AvoidDisk();
     const Operation::Scope scope(probe);
+    rocksdb::PinnableSlice value;
+    if (const MovedDocuments* moved = MovedDocuments::Holding(*snapshot_, family, key)) {
+      return MovedDocuments::Fetch(*moved, *snapshot_, key, Access::kCached).Advance(value) ==
+             engine::Outcome::kRefused;
+    }
     // The cache of values must not get what a layer hides.
     engine::FamilyLookup::Search search(
         {key, snapshot_->version_->GetSequenceNumber(), /*fills_cache=*/!snapshot_->layer_});
-    rocksdb::PinnableSlice value;
     return database.Find(family, search, snapshot_->epoch_, value) == engine::Outcome::kRefused;
   };
   int needless = 0;
@@ -107,12 +102,10 @@ void CollectionView::Prefetch(std::span<const std::string_view> doc_keys) const 
 
 Cursor CollectionView::ScanDocuments(const KeyRange& range, Direction direction,
                                      Access access) const {
-  if (layout().released()) FailDeferred(*this);
   return ScanData(*snapshot_, layout().live.documents().prefix, range, direction, access);
 }
 
 Cursor CollectionView::ScanIds(const KeyRange& range, Direction direction) const {
-  if (layout().deferral) FailDeferred(*this);
   return ScanData(*snapshot_, IdsPrefix(layout()), range, direction, Access::kCached);
 }
 
@@ -132,12 +125,10 @@ const IndexView* CollectionView::CompleteIndex(catalog::IndexId id) const {
 
 Cursor CollectionView::ScanIndex(const IndexView& index, const KeyRange& range, Direction direction,
                                  Access access) const {
-  if (layout().deferral) FailDeferred(*this);
   return ScanData(*snapshot_, index.prefix, range, direction, access);
 }
 
 Cursor CollectionView::ScanUnindexable(const IndexView& index) const {
-  if (layout().deferral) FailDeferred(*this);
   const std::string base = SectionBase(index.prefix, Section::kUnindexable);
   return {*snapshot_, index.prefix.family, base, {}, Direction::kForward, Access::kCached};
 }
@@ -185,18 +176,6 @@ Snapshot::Snapshot(std::shared_ptr<const Snapshot> base, std::shared_ptr<const L
       position_(base_->position_),
       totals_(std::move(totals)) {}
 
-Snapshot::Snapshot(const Snapshot& whole, std::shared_ptr<const Schema> schema)
-    : database_(whole.database_),
-      keeps_version_(whole.keeps_version_),
-      version_(whole.version_),
-      epoch_(whole.epoch_),
-      layer_(whole.layer_),
-      schema_(std::move(schema)),
-      position_(whole.position_),
-      totals_(whole.totals_) {
-  CHECK(keeps_version_ != nullptr);
-}
-
 Snapshot::~Snapshot() { delete views_.load(std::memory_order_relaxed); }
 
 const catalog::Catalog& Snapshot::catalog() const { return *schema_->catalog; }
@@ -215,7 +194,10 @@ const CollectionView* Snapshot::Find(std::string_view ns) const {
   const catalog::Collection* definition = catalog().Find(ns);
   const CollectionView* collection =
       definition == nullptr ? nullptr : FindCollection(definition->id);
-  if (collection != nullptr && collection->layout().deferral) FailDeferred(*collection);
+  if (collection != nullptr && collection->layout().deferral) {
+    Fail(Code::kNotPrimaryOrSecondary,
+         "an earlier release left {} half migrated: start the member to have that finished", ns);
+  }
   return collection;
 }
 
@@ -228,11 +210,7 @@ const CollectionView* Snapshot::FindCollection(catalog::CollectionId id) const {
       made->id = id;
       made->view.snapshot_ = this;
       made->view.schema_ = schema_->Find(id);
-      if (made->view.schema_ == nullptr) {
-        if (!schema_->closed || !schema_->closed->contains(id)) return nullptr;
-        Fail(Code::kSnapshotTooOld,
-             "this member has given up the collection's part of the snapshot, to migrate in place");
-      }
+      if (made->view.schema_ == nullptr) return nullptr;
       if (const Totals* totals = totals_.Find(id)) made->view.totals_ = *totals;
       if (link->compare_exchange_strong(node, made.get())) node = made.release();
     }
@@ -321,24 +299,14 @@ uint64_t Snapshot::TableBoundsBytes() const {
   return bytes;
 }
 
-uint64_t Snapshot::OverlapBytes(Prefix prefix) const {
-  const KeyRange own = KeyRange::Within(PrefixBytes(prefix));
+std::vector<std::string> Snapshot::TableEnds(Prefix prefix) const {
+  const std::string base = PrefixBytes(prefix);
   const engine::PinnedFamily pinned = database_->Pin(prefix.family);
-  std::vector<std::tuple<std::string_view, bool, uint64_t>> bounds;  // The key, and if it is last.
-  for (const rocksdb::LevelMetaData& level : pinned.tables->levels) {
-    for (const rocksdb::SstFileMetaData& table : level.files) {
-      if (table.largestkey < own.begin || table.smallestkey >= own.end) continue;
-      bounds.emplace_back(table.smallestkey, false, table.size);
-      bounds.emplace_back(table.largestkey, true, table.size);
-    }
+  std::vector<std::string> ends;
+  for (const rocksdb::SstFileMetaData& table : pinned.tables->levels.back().files) {
+    if (table.largestkey.starts_with(base)) ends.push_back(table.largestkey.substr(base.size()));
   }
-  std::ranges::sort(bounds);
-  uint64_t open = 0, most = 0;
-  for (const auto& [key, last, bytes] : bounds) {
-    open = last ? open - bytes : open + bytes;
-    most = std::max(most, open);
-  }
-  return most;
+  return ends;
 }
 
 std::optional<std::string> Snapshot::JobRecord(std::string_view key) const {
@@ -359,6 +327,11 @@ Cursor Snapshot::Scan(Prefix prefix, const KeyRange& range, Access access) const
 }
 
 uint64_t Snapshot::StoredBytes(Prefix prefix, const KeyRange& range) const {
+  const MovedDocuments* moved = MovedDocuments::Of(*this, prefix);
+  return moved != nullptr ? moved->StoredBytes(*this, range) : TableBytes(prefix, range);
+}
+
+uint64_t Snapshot::TableBytes(Prefix prefix, const KeyRange& range) const {
   const std::string base = PrefixBytes(prefix);
   const std::string begin = base + range.begin;
   const std::string end = range.end.empty() ? PrefixEnd(base) : base + range.end;
@@ -383,8 +356,11 @@ bool Snapshot::Read(Family family, std::string_view base, std::string_view key, 
     if (item->value) record.slice_->PinSlice(*item->value, nullptr);
     return item->value.has_value();
   }
-  return database_->Get(family, {full.data(), full.size()}, version_, epoch_, access,
-                        *record.slice_);
+  const std::string_view stored_key(full.data(), full.size());
+  if (const MovedDocuments* moved = MovedDocuments::Holding(*this, family, stored_key)) {
+    return moved->Read(*this, stored_key, record, access);
+  }
+  return database_->Get(family, stored_key, version_, epoch_, access, *record.slice_);
 }
 
 }  // namespace underway::store

@@ -6,6 +6,7 @@
 #include "base/ranges.h"
 #include "index/key_version.h"
 #include "store/batch.h"
+#include "store/database.h"
 #include "store/step_edits.h"
 
 namespace underway::store {
@@ -115,7 +116,45 @@ void Step::ExtendCopy(catalog::CollectionId collection) {
   if (!edited.next) Gone("copy");
   const catalog::Collection& definition = before_->FindCollection(collection)->definition();
   for (const catalog::IndexId index : edited.MissingIndexes()) {
+    if (edited.frontier && !IsComplete(*edited.next)) return;
     AddIndex(*edited.next, *definition.FindIndex(index), Mode::kBuffer);
+  }
+}
+
+void Step::BeginParts(catalog::CollectionId collection, const catalog::Format& format) {
+  Layout& edited = Edit(collection);
+  RequireIdle(!edited.next);
+  CHECK(format != edited.live.format);
+  edited.next = NewCopy(format, Mode::kBuffer);
+  edited.frontier.emplace();
+  if (edited.live.format.version == 1) return;
+  edited.next->targets.push_back(NewTarget(TargetKind::kLocator, Family::kIds, Mode::kBuffer));
+}
+
+void Step::BeginPart(catalog::CollectionId collection, std::string end) {
+  Layout& edited = Edit(collection);
+  if (!edited.frontier) Gone("copy");
+  Frontier& frontier = *edited.frontier;
+  CHECK(frontier.moved == frontier.part_end && frontier.part_end <= end && end <= kPastAllKeys);
+  frontier.part_end = std::move(end);
+  // From format 2 nothing is skipped, so any table may hold a version of one of its documents.
+  if (edited.live.format.version != 1) return;
+  const engine::PinnedFamily pinned =
+      before_->database_->Pin(edited.next->documents().prefix.family);
+  for (const rocksdb::LevelMetaData& level : pinned.tables->levels) {
+    for (const rocksdb::SstFileMetaData& table : level.files) {
+      frontier.earlier_tables = std::max(frontier.earlier_tables, table.file_number);
+    }
+  }
+}
+
+void Step::EndPart(catalog::CollectionId collection) {
+  Layout& edited = Edit(collection);
+  if (!edited.frontier) Gone("copy");
+  edited.frontier->moved = edited.frontier->part_end;
+  for (Target& target : edited.next->targets) {
+    CHECK(target.mode == Mode::kBuffer && target.frozen);
+    target.frozen = {};
   }
 }
 
@@ -190,8 +229,20 @@ void Step::Switch(catalog::CollectionId collection) {
   Layout& edited = Edit(collection);
   if (!edited.next) Gone("copy");
   CHECK(IsComplete(*edited.next) && edited.MissingIndexes().empty());
+  CHECK(!edited.frontier || edited.frontier->moved == kPastAllKeys);
+  edited.frontier.reset();
   edited.live = *std::exchange(edited.next, std::nullopt);
+  std::erase_if(edited.live.targets,
+                [](const Target& target) { return target.kind == TargetKind::kLocator; });
   if (edited.deferral) edited.deferral = Deferral{edited.deferral->buffer, Successor("")};
+}
+
+void Step::DeferFrom(catalog::CollectionId collection, std::optional<std::string> id_key) {
+  Layout& edited = Edit(collection);
+  CHECK(edited.deferral && !edited.released());
+  if (!id_key) return edited.deferral.reset();
+  CHECK(*id_key > edited.deferral->from);
+  edited.deferral->from = std::move(*id_key);
 }
 
 void Step::AbandonIndex(Prefix target) {
@@ -206,7 +257,14 @@ void Step::AbandonIndex(Prefix target) {
 
 void Step::AbandonCopy(catalog::CollectionId collection) {
   CHECK(!layout(collection).released());
-  Edit(collection).next.reset();
+  Layout& edited = Edit(collection);
+  if (edited.HasMoved()) {
+    std::erase_if(edited.next->targets,
+                  [](const Target& target) { return target.kind == TargetKind::kIndex; });
+    return;
+  }
+  edited.next.reset();
+  edited.frontier.reset();
 }
 
 void Step::Reserve(Prefix prefix) {
@@ -248,7 +306,7 @@ void Step::FollowDefinition(const catalog::Collection& definition, const Collect
     edits_->layouts[definition.id].live = NewCopy(definition.format, Mode::kDirect);
   }
   Layout& edited = Edit(definition.id);
-  if (edited.next || edited.deferral) return;
+  if (edited.next) return;
   const bool empty = before == nullptr || before->count() == 0;
   std::vector<Target>& targets = edited.live.targets;
   const size_t known = targets.size();

@@ -41,7 +41,8 @@ class Step {
   // Adds the next copy, in buffer mode: documents, ids, and each index that the live copy has
   // complete.
   void BeginCopy(catalog::CollectionId collection, const catalog::Format& format);
-  // Adds to the next copy, in buffer mode, each such index that it lacks.
+  // Adds to the next copy, in buffer mode, each such index that it lacks. With a frontier it adds
+  // only one, since room is short, and none while any target is unfinished.
   void ExtendCopy(catalog::CollectionId collection);
   // Sets Target::skip_from: in the step that begins the target, and after that only higher, or to
   // none. Each entry must belong to one live key, which a migration from format 2 does not meet.
@@ -76,15 +77,20 @@ class Step {
   // After the drain of its last slice. Every key is then direct, though it awaits Complete.
   void EndSlices(Prefix target);
 
-  // The life of a Deferral, in order. Switch comes after ReleaseLive, and both may be left out.
-  void Defer(catalog::CollectionId collection);
-  // Empties the live copy. The caller keeps its documents in some other way.
-  void ReleaseLive(catalog::CollectionId collection, uint64_t checksums);
-  // This step has replayed the changes below `id_key`. With none, it has replayed all.
+  // A migration in parts takes this in place of BeginCopy. The copy gets a locator, and no index.
+  void BeginParts(catalog::CollectionId collection, const catalog::Format& format);
+  // The last part must have ended. This one reaches from there to `end`, which may be the same.
+  void BeginPart(catalog::CollectionId collection, std::string end);
+  // Moves the frontier past the part, and drops the frozen buffers. The part must have been
+  // checked, and every ingest must have returned.
+  void EndPart(catalog::CollectionId collection);
+
+  // For a Deferral: this step has replayed the changes below `id_key`, or with none, all of them.
   void DeferFrom(catalog::CollectionId collection, std::optional<std::string> id_key);
 
   // Drops an index's target from the live copy, as if it had never begun.
   void AbandonIndex(Prefix target);
+  // Drops the next copy. If documents have moved to it, it loses only its indexes.
   void AbandonCopy(catalog::CollectionId collection);
 
   void SetPartial(catalog::CollectionId collection) { Edit(collection).partial = true; }

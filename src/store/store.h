@@ -140,14 +140,6 @@ class Store {
   // For a job that has lost data which the store cannot do without.
   void ReportDamage(const Error& damage) const;
 
-  // Every snapshot that exists now is before the result.
-  uint64_t Fence();
-  bool HasSnapshotsBefore(uint64_t fence) const;
-  // The same for a result of Fence, but not counting those that Without has closed to all of these.
-  bool HasReadersBefore(uint64_t fence, const std::set<catalog::CollectionId>& collections) const;
-  // A snapshot of the store's, but it neither reads these collections nor keeps their tables.
-  std::shared_ptr<const Snapshot> Without(const std::shared_ptr<const Snapshot>& snapshot,
-                                          const std::set<catalog::CollectionId>& collections);
   // Gives back the tables that hold only keys of a side buffer below `key`. Nothing may read those
   // again, even after a crash.
   void FreeBelow(Prefix side, std::string_view key);
@@ -155,6 +147,10 @@ class Store {
   // Frees the garbage that no open snapshot can see, and returns whether none is left. A thread of
   // the store's own calls it when there is work, and after a restart.
   bool FreeGarbage();
+  // The part of that which frees the documents that have moved. It waits briefly for requests.
+  void FreeMoved();
+  // Whether it has yet to free some documents that have moved, as for an open snapshot.
+  bool KeepsMoved() const;
 
   // One step towards giving back the space of old versions and of deleted or dropped data, if there
   // is too much of it for this pressure. It never takes more than `room` says is left. Returns

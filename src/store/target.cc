@@ -70,6 +70,10 @@ TargetFunction::TargetFunction(TargetKind kind, const catalog::IndexSpec* spec) 
   generator_ = std::make_unique<index::KeyGenerator>(*spec);
 }
 
+TargetFunction::TargetFunction(const Copy& live)
+    : kind_(TargetKind::kLocator),
+      live_{.format = live.format, .max_cluster_bytes = live.max_cluster_bytes} {}
+
 bool TargetFunction::Generate(bson::View document, const DocumentKey& key, Entries& out,
                               size_t most_key_bytes) const {
   out.Clear();
@@ -86,6 +90,15 @@ bool TargetFunction::Generate(bson::View document, const DocumentKey& key, Entri
       out.own_value_.assign(key.cluster());
       out.value_ = out.own_value_.view();
       break;
+    case TargetKind::kLocator: {
+      DocumentKey live_key;
+      live_key.Assign(live_, document);
+      out.size_ = 1;
+      out.Compose(Section::kData, live_key.bytes());
+      out.own_value_.assign(key.cluster());
+      out.value_ = out.own_value_.view();
+      break;
+    }
     case TargetKind::kIndex:
       if (!generator_->Generate(document, out.keys_, {.key_bytes = most_key_bytes})) return false;
       FillIndex(key, out);

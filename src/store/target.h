@@ -8,6 +8,7 @@
 //   kUnindexable   document key                one byte: index::Unindexable
 //   kData          documents: document key     the BSON
 //                  ids: _id key                cluster key
+//                  locator: live document key cluster key
 //                  index: key, document key    varint size of the document key, hint
 //
 // Multikey entries are sticky: they are put and never deleted.
@@ -135,6 +136,8 @@ class TargetFunction {
  public:
   // `spec` is given for an index only.
   TargetFunction(TargetKind kind, const catalog::IndexSpec* spec);
+  // Of a locator.
+  explicit TargetFunction(const Copy& live);
 
   // `key` is the document's key in the format of the copy that the target belongs to.
   // Gives up, and returns false, once index keys made from arrays pass `most_key_bytes`.
@@ -156,6 +159,7 @@ class TargetFunction {
   static void FillIndex(const DocumentKey& key, Entries& out);
 
   TargetKind kind_;
+  Copy live_;  // A locator's, without targets.
   std::unique_ptr<const index::KeyGenerator> generator_;
 };
 

@@ -34,7 +34,9 @@ constexpr std::array<NamedFamily, kFamilyCount> kFamilies = {{
     {"clustered", kOfDocuments},
     {"ids", {.block_bytes = 4096, .point_reads = true, .own_lookups = true}},
     {"indexes", {.block_bytes = 4096}},
-    {"side", {.block_bytes = 16384, .own_compactions = true}},
+    // Moved documents are looked up through their buffers.
+    {"side",
+     {.block_bytes = 16384, .point_reads = true, .own_compactions = true, .own_lookups = true}},
 }};
 
 // Five members fit on one machine, and the kernel caches compressed blocks in what they leave.

@@ -123,9 +123,8 @@ class Expiry {
                                      const std::string& from) {
     const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
     const store::CollectionView* collection = snapshot->FindCollection(definition.id);
-    const store::IndexView* view = collection != nullptr && !collection->layout().deferral
-                                       ? collection->CompleteIndex(index.id)
-                                       : nullptr;
+    const store::IndexView* view =
+        collection != nullptr ? collection->CompleteIndex(index.id) : nullptr;
     const Blocks blocks(snapshot->catalog(), definition.ns);
     if (view == nullptr || blocks.CoverAll()) return {};
     const int64_t cutoff_ms = reached_ms - *index.spec.expire_after_seconds * 1000;

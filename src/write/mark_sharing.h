@@ -1,10 +1,9 @@
 // Gives every member the marks that any member has.
 //
 // Marks decide a query's order, and each member takes its own from the versions of documents that
-// it has met. Nearly always those are the same: see store/batch_marks.cc. But a member in its turn
-// in place cannot read old versions, one that misses a migration keeps an older copy, and earlier
-// releases left differences. So each member tells the leader the marks that the catalog lacks,
-// until the leader has logged them.
+// it has met. Nearly always those are the same: see store/batch_marks.cc. But a member that misses
+// a migration keeps an older copy, and earlier releases left differences. So each member tells the
+// leader the marks that the catalog lacks, until the leader has logged them.
 //
 // Invariant: a member plans with its own marks and the catalog's, and both only grow. So sharing
 // changes no answer, and once no member has a mark to tell, all have the same.

@@ -9,7 +9,6 @@
 #include "bson/builder.h"
 #include "bson/key.h"
 #include "rig.h"
-#include "runtime/disk_ledger.h"
 #include "store/documents/document_scan.h"
 #include "store/files/damaged_store.h"
 #include "store/validate.h"
@@ -151,7 +150,7 @@ class Leader {
 
 class Follower {
  public:
-  Follower(const test::DiskImage& image, bool in_place) {
+  Follower(const test::DiskImage& image, bool in_parts) {
     image.WriteTo(dir_.path());
     disk.emplace(dir_.path());
     db.emplace(store::Options{.directory = dir_.path() / "store",
@@ -161,11 +160,9 @@ class Follower {
                               .on_fault = [](const Error& fault) { ADD_FAILURE() << fault.what(); },
                               .columns = {0, {48, 0.5}}},
                2);
-    job::Hooks hooks;
-    if (in_place) {
-      hooks.standing = [] { return job::Standing{.may_ask = true, .has_turn = true}; };
-    }
-    runner.emplace(db->store(), job::Options{.memory_bytes = 32 << 20, .threads = 2}, hooks);
+    job::Options options{.memory_bytes = 32 << 20, .threads = 2};
+    if (in_parts) options.part_bytes = 32 << 10;
+    runner.emplace(db->store(), options, job::Hooks{.may_move = [in_parts] { return in_parts; }});
     db->applier().OnCatalogChange([this](const auto&) { runner->Wake(); });
     runner->Start();
   }
@@ -198,7 +195,7 @@ class OverlayCrashTest : public testing::TestWithParam<int> {
     WaitUntil([&] {
       const auto snapshot = store().Current();
       const store::CollectionView& now = *snapshot->FindCollection(leader_.definition()->id);
-      return follower_->runner->Idle() && !now.layout().deferral &&
+      return follower_->runner->Idle() && !now.layout().next &&
              now.format() == now.definition().format &&
              now.ReadyIndexes().size() == now.definition().indexes.size();
     });
@@ -206,29 +203,27 @@ class OverlayCrashTest : public testing::TestWithParam<int> {
     CatchUp();
   }
 
-  // The disk has no room for a second copy, and this member has its turn.
-  void MigrateInPlace() {
+  // The rounds that follow meet it, unless it has ended.
+  void MigrateInParts() {
     AwaitJobs();
-    held_.clear();
-    Restart(test::Crash::kProcess, /*in_place=*/true);
+    Restart(test::Crash::kProcess, /*in_parts=*/true);
     AwaitJobs();
-    store().ledger()->SetNeed(runtime::Claim::kSorts, uint64_t{1} << 60);
     leader_.Migrate();
     CatchUp();
-    for (int steps = 0; steps < 100 && !follower_->runner->Idle(); ++steps) {
-      Traffic(1);
-      if (steps % 4 == 0) store().Barrier();
-    }
-    store().ledger()->SetNeed(runtime::Claim::kSorts, 0);
-    AwaitJobs();
+    WaitUntil([&] {
+      const auto snapshot = store().Current();
+      const store::CollectionView& now = *snapshot->Find(kNs);
+      return now.layout().HasMoved() || now.format() == now.definition().format;
+    });
+    Check(*store().Current());
   }
 
-  void Restart(test::Crash crash, bool in_place = false) {
+  void Restart(test::Crash crash, bool in_parts = false) {
     const test::DiskImage image = follower_->disk->Image(crash);
     held_.clear();
     follower_->runner.reset();
     follower_->db.reset();
-    follower_.emplace(image, in_place);
+    follower_.emplace(image, in_parts);
     Check(*store().Current());
     CatchUp();
   }
@@ -254,7 +249,6 @@ class OverlayCrashTest : public testing::TestWithParam<int> {
     const catalog::Collection* definition = snapshot.catalog().Find(kNs);
     if (definition == nullptr) return;
     const store::CollectionView& collection = *snapshot.FindCollection(definition->id);
-    if (collection.layout().deferral) return;
     const Documents& model = leader_.At(snapshot.position());
     store::Record record;
     for (int id = 0; id < kIds; ++id) {
@@ -326,7 +320,7 @@ TEST_P(OverlayCrashTest, EveryDocumentIsAsTheModelHasIt) {
       AwaitJobs();
       leader_.Migrate();
     } else if (choice < 51) {
-      MigrateInPlace();
+      MigrateInParts();
     } else if (choice < 52) {
       leader_.Drop();
       leader_.Create();

@@ -7,7 +7,6 @@
 
 #include "base/pool.h"
 #include "bson/key.h"
-#include "runtime/disk_ledger.h"
 
 namespace underway::crash {
 namespace {
@@ -16,6 +15,7 @@ using testing::IsEmpty;
 
 constexpr int kIds = 1500;
 constexpr uint32_t kPrefixesChecked = 64;
+constexpr uint64_t kPartBytes = 52 << 10;
 
 }  // namespace
 
@@ -78,18 +78,19 @@ Node::Node(const Log& log, const test::DiskImage& image) : log_(log) {
 
 Node::~Node() { disk_->SetHook(nullptr); }
 
-void Node::Open() {
+void Node::Open(std::chrono::milliseconds round) {
   db_.emplace(dir_.path() / "store", disk_->env());
   job::Options options{
-      .memory_bytes = 32 << 20, .threads = 2, .checkpoint_interval = {}, .max_fan_in = 4};
+      .memory_bytes = 32 << 20, .threads = 2, .checkpoint_interval = round, .max_fan_in = 4};
   job::Hooks hooks;
   if (log_.scenario().by_slices) {
     options.least_sliced_bytes = 0;
     options.least_piece_bytes = 4 << 10;
   }
-  if (log_.scenario().in_place) {
-    store().ledger()->SetNeed(runtime::Claim::kSorts, uint64_t{1} << 60);  // Jobs get no room.
-    hooks.standing = [] { return job::Standing{.may_ask = true, .has_turn = true}; };
+  if (log_.scenario().in_parts) {
+    options.part_bytes = kPartBytes;
+    options.least_catch_up_records = round.count() == 0 ? 1 : options.least_catch_up_records;
+    hooks.may_move = [] { return true; };
   }
   runner_.emplace(store(), options, hooks);
   db_->applier().OnCatalogChange([this](const auto&) { runner_->Wake(); });
@@ -147,8 +148,7 @@ std::vector<catalog::JobId> Node::Done(const store::Snapshot& snapshot) const {
   const store::CollectionView& collection = *snapshot.FindCollection(log_.collection());
   const Scenario& scenario = log_.scenario();
   std::vector<catalog::JobId> done;
-  if (scenario.from != scenario.to && collection.format() == scenario.to &&
-      !collection.layout().deferral) {
+  if (scenario.from != scenario.to && collection.format() == scenario.to) {
     done.push_back(log_.jobs().back());
   }
   if (collection.ReadyIndexes().size() == 3) done.push_back(log_.jobs().front());
@@ -220,8 +220,6 @@ void Node::CheckNothingIsLeft() {
   WaitUntil([&] { return store().FreeGarbage(); });
   EXPECT_THAT(store().files().List(), IsEmpty());
   EXPECT_THAT(store::DurableSnapshot::List(store()), IsEmpty());
-  EXPECT_THAT(store::DurableSnapshot::List(store(), store::DurableSnapshot::Use::kReleased),
-              IsEmpty());
   const auto snapshot = db_->Current();
   EXPECT_FALSE(snapshot->ScanJobRecords().Valid());
   const store::CollectionView* collection = snapshot->Find(kNs);

@@ -25,7 +25,7 @@ struct Scenario {
   catalog::Format from;
   catalog::Format to;  // A migration, if it differs.
   bool build = false;  // Of two indexes.
-  bool in_place = false;
+  bool in_parts = false;
   bool by_slices = false;
 };
 
@@ -82,7 +82,8 @@ class Node {
   ~Node();
 
   // Separate from the constructor, so that a hook can see it.
-  void Open();
+  // A job's round ends at its first chance, unless it gets this much time.
+  void Open(std::chrono::milliseconds round = {});
   void Close();
   void StartJobs();
 

@@ -7,8 +7,7 @@ from disks.test_large_writes_on_small_disks import await_measurement
 from harness import wait_until
 from job_tools import Job
 from known_bugs import known_bug
-from migrations.test_full_turn import leave_free
-from own_disk import own_disk
+from own_disk import leave_free, own_disk
 
 INDEX = {"key": {"lines": 1, "text": 1}, "name": "lines"}
 

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/logging.h"
-#include "job/migration/copy_size.h"
 #include "job/scan.h"
 
 namespace underway::job {
@@ -54,14 +53,12 @@ Comparison::Comparison(const Environment& env, catalog::CollectionId id) : env_(
   deferral_ = layout.deferral;
   state_.targets = {layout.live.documents().prefix};
   if (deferral_) state_.deferral = deferral_->buffer;
-  const bool both = !deferral_ || layout.released();
-  if (both && !layout.next) Fail(Code::kIndexBuildAborted, "the job's copy was dropped");
-  if (both) state_.targets.push_back(layout.next->documents().prefix);
-  if (both && layout.next->format.version == 2)
-    state_.targets.push_back(layout.next->targets[1].prefix);
+  moved_ = layout.HasMoved();
+  if (!layout.next) Fail(Code::kIndexBuildAborted, "the job's copy was dropped");
+  state_.targets.push_back(layout.next->documents().prefix);
+  if (layout.next->format.version == 2) state_.targets.push_back(layout.next->targets[1].prefix);
   first_index_ = state_.targets.size();
-  for (size_t i = 0; both && i < layout.next->targets.size(); ++i) {
-    const store::Target& target = layout.next->targets[i];
+  for (const store::Target& target : layout.next->targets) {
     if (target.kind == store::TargetKind::kIndex) state_.targets.push_back(target.prefix);
   }
   if (!deferral_ && collection.count() <= kMostSmallDocuments &&
@@ -75,19 +72,21 @@ Comparison::Comparison(const Environment& env, catalog::CollectionId id) : env_(
   if (!resumed) {
     TakeSnapshot();
     env.progress.Checkpointed();
-    state_.left = RangeSet({SlotRange(0).begin, SlotRange(state_.targets.size()).begin});
+    state_.left = RangeSet(
+        {SlotRange(moved_ ? kNewSlot : kOldSlot).begin, SlotRange(state_.targets.size()).begin});
     state_.digests.resize(state_.targets.size());
   }
-  const uint64_t entries = deferral_ ? deferral_->documents * (state_.targets.size() - 1)
-                                     : collection.count() * state_.targets.size();
-  if (both) env.progress.BeginComparison(entries, state_.compared());
+  const uint64_t entries = deferral_
+                               ? deferral_->documents * (state_.targets.size() - 1)
+                               : collection.count() * (state_.targets.size() - (moved_ ? 1 : 0));
+  env.progress.BeginComparison(entries, state_.compared());
   BindIndexes(collection);
   if (state_.left.empty()) return;
   for (size_t slot = 0; slot < state_.targets.size(); ++slot) {
     sources_.emplace_back(*snapshot_, state_.targets[slot],
-                          slot > kNewSlot || !both ? column::Paths::Whole()
-                          : slot == kNewSlot       ? paths_
-                                                   : column::Paths::Checksums());
+                          slot > kNewSlot    ? column::Paths::Whole()
+                          : slot == kNewSlot ? paths_
+                                             : column::Paths::Checksums());
   }
 }
 
@@ -186,13 +185,8 @@ void Comparison::Read(Round& round, Range piece, std::vector<Digest>& digests) {
   const auto slot = static_cast<uint8_t>(piece.begin[0]);
   const double share = env_.throttle.Weight(
       1, env_.progress.ScanShare(env_.progress.Read().tally.comparable / digests.size()));
-  Round::Stride stride(round, &Tally::compared,
-                       digests.size() == 1 ? 0 : share / static_cast<double>(digests.size()));
+  Round::Stride stride(round, &Tally::compared, share / static_cast<double>(digests.size()));
   Digest digest;
-  const std::shared_ptr<const store::Snapshot> current =
-      digests.size() == 1 ? env_.store.Current() : nullptr;
-  std::optional<GrowthMeter> meter;
-  if (current) meter.emplace(FindCollection(*current, id_));
   std::optional<IndexSums> sums;
   if (slot == kNewSlot && !indexes_.functions.empty()) sums.emplace(indexes_, paths_, large_keys_);
   for (store::DocumentScan scan(sources_[slot], sort::EntryRange(piece)); scan.Valid();
@@ -203,37 +197,23 @@ void Comparison::Read(Round& round, Range piece, std::vector<Digest>& digests) {
       (slot < first_index_ ? AddId : AddIndexEntry)(digest, scan.key(), scan.document().bytes());
     }
     const size_t bytes = sums ? sums->Add(scan) : 0;
-    if (meter) meter->Add(scan.document());
-    if (!stride.Step(meter ? scan.document().bytes().size() : bytes)) {
+    if (!stride.Step(bytes)) {
       piece.end = piece.begin[0] + Successor(scan.key());
       break;
     }
   }
-  const GrowthMeter::Sum sum = meter ? meter->Finish() : GrowthMeter::Sum();
-  digest.keys += sum.bytes;
   round.Finish(RangeSet(std::move(piece)), [&] {
     digests[slot].count += digest.count;
     digests[slot].documents += digest.documents;
     digests[slot].keys += digest.keys;
     if (sums) AddExpected(*sums);
-    for (const auto& [index, rests] : sum.rests) {
-      rests_[index].plain += rests.plain;
-      rests_[index].compressed += rests.compressed;
-    }
   });
 }
 
 void Comparison::Judge() const {
   Digest old = state_.digests[kOldSlot];
-  if (deferral_) {
-    const auto documents = static_cast<uint64_t>(deferral_->documents);
-    if (!deferral_->released) {
-      if (old.count == documents) return;
-      Fail(Code::kInternalError, "the tables of {} hold {} documents, and not {}", ns_, old.count,
-           documents);
-    }
-    old = {documents, deferral_->checksums};
-  }
+  if (deferral_) old = {static_cast<uint64_t>(deferral_->documents), deferral_->checksums};
+  if (moved_) old = state_.digests[kNewSlot];
   const Digest& copy = state_.digests[kNewSlot];
   const Digest& ids = state_.digests[first_index_ - 1];
   if (old.count != copy.count || old.documents != copy.documents || ids.count != copy.count ||

@@ -5,15 +5,14 @@
 // The copies are in different orders, so no part of one can be compared with a part of the other,
 // and sums from two snapshots do not add up. So the snapshot is durable, with the sums beside it.
 //
-// In place both copies stand still, so it runs twice: over the old copy before that is released,
-// and over the new one before the switch. The first reads whole documents, to measure their growth.
+// After a migration in parts there is no old copy, and each part has had its own check. One that an
+// earlier release began in place has left a sum of the old copy.
 #pragma once
 
 #include <deque>
 #include <memory>
 
 #include "job/checkpoint.h"
-#include "job/migration/copy_size.h"
 #include "job/migration/index_sums.h"
 #include "job/round.h"
 #include "store/documents/document_scan.h"
@@ -32,9 +31,6 @@ class Comparison {
   // kDataCorruptionDetected unless both copies hold the same documents, and the new ids and indexes
   // are theirs.
   bool Advance();
-  uint64_t old_checksums() const { return state_.digests.front().documents; }
-  // Of a pass over the old copy alone. See copy_size.h.
-  GrowthMeter::Sum growth() const { return {state_.digests.front().keys, rests_}; }
 
  private:
   static constexpr size_t kLargeKeyBytes = 1 << 20;
@@ -61,7 +57,7 @@ class Comparison {
   LargeKeys large_keys_{kLargeKeyBytes};
   std::deque<store::DocumentSource> sources_;  // By slot.
   std::vector<std::string> cuts_;
-  std::map<store::Prefix, GrowthMeter::Sum::Rests> rests_;  // No checkpoint keeps them.
+  bool moved_ = false;
 };
 
 }  // namespace underway::job

@@ -1,14 +1,14 @@
-// A migration in place, for a member without room for two copies. The member steps aside meanwhile
-// (step_aside.h). It goes on applying the log, but only into a buffer, so both copies stand still.
+// Finishes a migration in place, which a release up to 0.6.1 may have left half done.
 //
-// 1. Release defers the writes, sums and measures the old copy, and takes its tables out of the
-//    store if the new one will fit.
-// 2. A Builder makes the new copy as usual. It unlinks each old table that it has scanned, and
-//    compares the new copy with the sum.
-// 3. Replay (replay.h) applies the deferred writes to the new copy.
+// Such a member applied the log only into a buffer (store::Deferral), and then released its old
+// copy: it took the documents' tables out of the store, and kept a sum of them. What is left to do:
 //
-// Invariant: every document is durably in an old table, a run or the new copy. After the release
-// there is no way back, so damage to any of those is damage to the store.
+// 1. If the old copy is released, a Builder makes the new one as usual. It unlinks each old table
+//    that it has scanned, and compares the new copy with the sum.
+// 2. The deferred writes are replayed into whichever copy is then live.
+//
+// Invariant: every document is durably in an old table, a run or the new copy. There is no way
+// back, so damage to any of those is damage to the store.
 #pragma once
 
 #include <memory>
@@ -16,33 +16,18 @@
 #include <string>
 #include <vector>
 
-#include "job/migration/digest.h"
-#include "job/plan.h"
+#include "job/options.h"
+#include "store/documents/document_scan.h"
+#include "store/files/durable_snapshot.h"
 
 namespace underway::job {
 
-// One thread. After a throw, use another.
-class Release {
- public:
-  // Whether the collection's new copy fits, if it is larger by `growth`.
-  using Fits = std::function<bool(const store::CollectionView& collection, uint64_t growth)>;
+// Before anything else uses the store. It returns at once unless some collection has a Deferral,
+// and after a crash it goes on from its checkpoints.
+void FinishMigrationsInPlace(store::Store& store, const Options& options);
 
-  // Begins or resumes. `env` and `work` must outlive it.
-  Release(const Environment& env, const Work& work, Fits fits)
-      : env_(env), work_(work), fits_(std::move(fits)) {}
-
-  // One round. False once the old copy is durably released.
-  bool Advance();
-
- private:
-  void Defer();
-  void TakeTables();
-
-  const Environment& env_;
-  const Work& work_;
-  const Fits fits_;
-  std::optional<Comparison> sum_;
-};
+// Step 2. Each step of the store applies the changes below some id, and ends the deferral there.
+void ReplayDeferred(store::Store& store, catalog::CollectionId collection);
 
 // The tables of a released copy's documents.
 class OldTables {
@@ -56,10 +41,6 @@ class OldTables {
   std::vector<std::string> Cuts() const;
   // Unlinks the others. A checkpoint with no more than these left to scan must be durable.
   void KeepOnly(const RangeSet& unscanned) { tables_->KeepOnly(unscanned); }
-
-  // Removes those of collections that have been dropped or have switched. `busy` ones may be about
-  // to be released.
-  static void RemoveUnused(store::Store& store, const std::vector<Work>& busy);
 
  private:
   const store::Prefix documents_;

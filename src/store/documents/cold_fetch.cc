@@ -28,7 +28,11 @@ bool ColdFetch::Advance() noexcept try {
     // The cache must not get what a layer hides.
     if (snapshot.layer_ && snapshot.layer_->Find(family_, key_, snapshot.epoch_)) return true;
     const engine::Outcome outcome =
-        snapshot.database_->Find(family_, *search_, snapshot.epoch_, value);
+        moved_ ? moved_->Advance(value)
+               : snapshot.database_->Find(family_, *search_, snapshot.epoch_, value);
+    if (moved_ && outcome == engine::Outcome::kFound) {
+      snapshot.database_->values().Offer(key_, snapshot.epoch_, value.ToStringView());
+    }
     if (outcome != engine::Outcome::kFound || family_ != Family::kIds) {
       return outcome != engine::Outcome::kRefused;
     }
@@ -43,6 +47,9 @@ void ColdFetch::Begin(Prefix prefix, std::string_view cluster_key) {
   key_ = PrefixBytes(prefix) + static_cast<char>(Section::kData);
   key_.append(cluster_key).append(id_key_);
   search_.emplace(engine::Sought{key_, snapshot_->version_->GetSequenceNumber()});
+  if (const MovedDocuments* moved = MovedDocuments::Holding(*snapshot_, family_, key_)) {
+    moved_.emplace(*moved, *snapshot_, key_, Access::kCached);
+  }
 }
 
 }  // namespace underway::store

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "engine/family_lookup.h"
+#include "store/documents/moved_documents.h"
 #include "store/snapshot.h"
 
 namespace underway::store {
@@ -31,6 +32,7 @@ class ColdFetch {
   Family family_ = Family::kDocuments;
   std::string key_;
   std::optional<engine::FamilyLookup::Search> search_;
+  std::optional<MovedDocuments::Fetch> moved_;  // In its place.
 };
 
 }  // namespace underway::store

@@ -7,11 +7,40 @@
 #include "bson/overlay.h"
 #include "store/database.h"
 #include "store/documents/level.h"
+#include "store/documents/moved_documents.h"
 #include "store/files/durable_snapshot.h"
 #include "store/key_order.h"
 #include "store/rocks.h"
 
 namespace underway::store {
+namespace {
+
+// Whole documents, in the order of the live copy, from wherever they have moved to.
+class MovedInput : public ScanInput {
+ public:
+  MovedInput(const Snapshot& snapshot, Family family, std::string_view base, const KeyRange& range)
+      : cursor_(snapshot, family, base, range, Direction::kForward, Access::kBulk),
+        stored_key_(base),
+        base_size_(base.size()) {}
+
+  bson::View StoredDocument() override { return cursor_.document(); }
+
+ private:
+  bool Advance() override {
+    if (std::exchange(started_, true)) cursor_.Next();
+    if (!cursor_.Valid()) return false;
+    stored_key_.resize(base_size_);
+    key_ = stored_key_.append(cursor_.key());
+    return true;
+  }
+
+  Cursor cursor_;
+  std::string stored_key_;
+  const size_t base_size_;
+  bool started_ = false;
+};
+
+}  // namespace
 
 struct DocumentSource::State {
   // Without a snapshot, it reads all that the tables hold and nothing else.
@@ -28,6 +57,7 @@ struct DocumentSource::State {
         base(PrefixBytes(documents) + static_cast<char>(Section::kData)),
         paths(std::move(wanted)),
         sequence(snapshot != nullptr ? snapshot->version_->GetSequenceNumber() : UINT64_MAX),
+        moved(snapshot != nullptr ? MovedDocuments::Of(*snapshot, documents) : nullptr),
         pinned(std::move(inputs)) {
     const KeyRange own = KeyRange::Within(base);
     for (const rocksdb::LevelMetaData& level : pinned.tables->levels) {
@@ -45,9 +75,18 @@ struct DocumentSource::State {
     }
   }
 
-  // Of two versions of a key, the earlier input holds the newer.
-  std::vector<std::unique_ptr<ScanInput>> Read(const ScanBounds& bounds) {
+  // Of two versions of a key, the earlier input holds the newer. The keys that have moved get an
+  // input of their own, and leave `bounds`.
+  std::vector<std::unique_ptr<ScanInput>> Read(ScanBounds& bounds) {
     std::vector<std::unique_ptr<ScanInput>> inputs;
+    if (moved != nullptr && bounds.begin < moved->end()) {
+      KeyRange range{bounds.begin.substr(base.size()),
+                     std::min(bounds.end, moved->end()).substr(base.size())};
+      inputs.push_back(std::make_unique<MovedInput>(*snapshot, family, base, range));
+      bounds.begin = moved->end();
+      if (bounds.begin >= bounds.end) return inputs;
+    }
+    CHECK(!HoldsDocuments(family) || !database->remover().HasFreed(bounds.begin));
     if (snapshot != nullptr) {
       for (const Layer* layer : {snapshot->changes_.get(), snapshot->layer_.get()}) {
         if (layer != nullptr)
@@ -67,6 +106,7 @@ struct DocumentSource::State {
   const std::string base;
   const column::Paths paths;
   const uint64_t sequence;
+  const MovedDocuments* const moved;
   // Taken after the snapshot. Whatever was flushed or compacted between has kept what that sees.
   const engine::PinnedFamily pinned;
   std::deque<Level> levels;
@@ -187,7 +227,7 @@ struct DocumentScan::State {
 
   const DocumentSource::State& source;
   const column::Paths& paths;
-  const ScanBounds bounds;
+  ScanBounds bounds;
   std::vector<std::unique_ptr<ScanInput>> inputs;
   std::vector<Head> heads;  // The inputs that have a key, by key and then newest first.
   bool alone = false;       // No other input is at the first one's key.

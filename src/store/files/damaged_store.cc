@@ -7,6 +7,7 @@
 #include "engine/files.h"
 #include "engine/readable_keys.h"
 #include "engine/table_reads.h"
+#include "store/documents/moved_documents.h"
 #include "store/files/check.h"
 #include "store/files/directory.h"
 #include "store/records.h"
@@ -20,6 +21,10 @@ namespace fs = std::filesystem;
 
 constexpr size_t kCacheBytes = 32 << 20;
 constexpr std::string_view kPastEveryKey = "\xff";  // In the families that have no prefixes.
+
+std::string DataBase(Prefix prefix) {
+  return PrefixBytes(prefix) + static_cast<char>(Section::kData);
+}
 
 // The newest generation is the store, whatever a damaged marker says. A checkpoint has none.
 fs::path FindDatabase(const fs::path& directory) {
@@ -100,7 +105,7 @@ void DamagedStore::LoadRecords() {
     if (!stored) Fail(Code::kDataCorruptionDetected, "the store has no layout for {}", ns);
     // During a deferral the copies lag behind the position.
     const Layout layout = records::DecodeLayout(*stored);
-    if (!layout.deferral) documents_[id] = layout.live.documents().prefix;
+    if (!layout.deferral) layouts_[id] = layout;
     if (const auto totals = read(records::TotalsKey(id))) {
       records_.totals[id] = records::DecodeTotals(*totals);
     }
@@ -109,11 +114,41 @@ void DamagedStore::LoadRecords() {
 
 void DamagedStore::ReadDocuments(catalog::CollectionId collection,
                                  const std::function<void(bson::View)>& visit) const {
-  const auto found = documents_.find(collection);
-  if (found == documents_.end()) return;
-  Read(found->second.family,
-       KeyRange::Within(PrefixBytes(found->second) + static_cast<char>(Section::kData)),
+  const auto found = layouts_.find(collection);
+  if (found == layouts_.end()) return;
+  const Layout& layout = found->second;
+  const Prefix documents = layout.live.documents().prefix;
+  KeyRange unmoved = KeyRange::Within(DataBase(documents));
+  if (layout.HasMoved()) {
+    unmoved.begin += layout.frontier->moved;
+    ReadMoved(layout, visit);
+  }
+  Read(documents.family, std::move(unmoved),
        [&](std::string_view /*key*/, std::string_view value) { visit(bson::View(value)); });
+}
+
+// Without the locator, which may be what is damaged.
+void DamagedStore::ReadMoved(const Layout& layout,
+                             const std::function<void(bson::View)>& visit) const {
+  const MovedDocuments::Places places = MovedDocuments::PlacesOf(layout.next->documents());
+  DocumentKey live_key;
+  std::string ignored;
+  for (size_t number = 0; number < places.size(); ++number) {
+    const Prefix place = places[number];
+    Read(place.family, KeyRange::Within(DataBase(place)), [&](auto key, std::string_view value) {
+      const SideRecord record =
+          place.family == Family::kSide ? SideRecord::Decode(value) : SideRecord{true, value};
+      const auto lacks_it = [&](Prefix newer) {
+        return db_
+            ->Get(BaseReadOptions(), handles_[static_cast<size_t>(newer.family)].get(),
+                  PrefixBytes(newer).append(key.substr(kPrefixBytes)), &ignored)
+            .IsNotFound();
+      };
+      if (!record.put || !std::ranges::all_of(std::span(places).first(number), lacks_it)) return;
+      live_key.Assign(layout.live, bson::View(record.value));
+      if (live_key.bytes() < layout.frontier->moved) visit(bson::View(record.value));
+    });
+  }
 }
 
 std::vector<KeyRange> DamagedStore::ReadSessions(const Visit& visit) const {

@@ -48,13 +48,14 @@ class DamagedStore {
 
  private:
   void LoadRecords();
+  void ReadMoved(const Layout& layout, const std::function<void(bson::View)>& visit) const;
   std::vector<KeyRange> Read(Family family, KeyRange range, const Visit& visit) const;
 
   const std::filesystem::path directory_;
   std::unique_ptr<rocksdb::DB> db_;
   std::vector<std::unique_ptr<rocksdb::ColumnFamilyHandle>> handles_;
   Records records_;
-  std::map<catalog::CollectionId, Prefix> documents_;
+  std::map<catalog::CollectionId, Layout> layouts_;
 };
 
 }  // namespace underway::store

@@ -37,13 +37,13 @@ DurableSnapshot::DurableSnapshot(std::shared_ptr<Database> database, const fs::p
 
 std::unique_ptr<DurableSnapshot> DurableSnapshot::Take(Store& store,
                                                        catalog::CollectionId collection,
-                                                       std::span<const Prefix> targets, Use use) {
+                                                       std::span<const Prefix> targets) {
   store.Barrier();
   const std::shared_ptr<Database> database = store.database();
-  const fs::path directory = DirectoryOf(*database, collection, use);
-  Remove(store, collection, use);
+  const fs::path directory = DirectoryOf(*database, collection);
+  Remove(store, collection);
   std::unique_ptr<DurableSnapshot> taken(new DurableSnapshot(database, directory));
-  taken->Link(targets, use);
+  taken->Link(targets);
   engine::SyncDirectory(*database->db().GetEnv(), directory);
   taken->columns_.Sync();
   taken->WriteList();
@@ -51,7 +51,7 @@ std::unique_ptr<DurableSnapshot> DurableSnapshot::Take(Store& store,
 }
 
 // The store flushes all families at once and between steps, so its tables show one step.
-void DurableSnapshot::Link(std::span<const Prefix> targets, Use use) {
+void DurableSnapshot::Link(std::span<const Prefix> targets) {
   rocksdb::DB& db = database_->db();
   Require(db.DisableFileDeletions(), "keep the store's tables");
   const absl::Cleanup allow = [&] { db.EnableFileDeletions(false).PermitUncheckedError(); };
@@ -71,7 +71,7 @@ void DurableSnapshot::Link(std::span<const Prefix> targets, Use use) {
       if (!linked.insert(file).second) continue;  // Targets of one family can share a table.
       Require(db.GetEnv()->LinkFile(fs::path(table.directory) / file, files_.Path(file)),
               "link " + file);
-      if (use == Use::kComparison) columns_.Link(database_->columns(), fs::path(file).stem());
+      columns_.Link(database_->columns(), fs::path(file).stem());
     }
   }
 }
@@ -115,6 +115,12 @@ void DurableSnapshot::ForgetOthers(const RangeSet& keys) {
     return std::ranges::none_of(keys.ranges(), [&](const Range& range) {
       return table.largest_key >= base + range.begin && table.smallest_key < base + range.end;
     });
+  });
+}
+
+void DurableSnapshot::Ignore(Prefix target, uint64_t last_table) {
+  std::erase_if(tables_, [&](const Table& table) {
+    return table.target == target && std::stoull(table.file) <= last_table;
   });
 }
 

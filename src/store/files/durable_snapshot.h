@@ -24,7 +24,7 @@ class DurableSnapshot {
  public:
   enum class Use : uint8_t {
     kComparison,
-    kReleased,  // The only copy of its documents, without column files. See Step::ReleaseLive.
+    kReleased,  // The only copy of its documents, without column files. See Deferral.
   };
   struct Table {
     Prefix target;
@@ -36,8 +36,7 @@ class DurableSnapshot {
 
   // As of a step no earlier than the last that has returned. It replaces the collection's last.
   static std::unique_ptr<DurableSnapshot> Take(Store& store, catalog::CollectionId collection,
-                                               std::span<const Prefix> targets,
-                                               Use use = Use::kComparison);
+                                               std::span<const Prefix> targets);
   // Null if there is none, or a part of it is missing or damaged.
   static std::unique_ptr<DurableSnapshot> Open(Store& store, catalog::CollectionId collection);
   // Likewise, but only the tables that hold the keys of these documents count. It throws if the
@@ -59,6 +58,8 @@ class DurableSnapshot {
   std::optional<std::string> Note() const;
   // Durably leaves only the note, and no entries.
   void ReleaseTables();
+  // Readers then leave out the target's tables with numbers up to this one.
+  void Ignore(Prefix target, uint64_t last_table);
   // Unlinks the tables that hold none of these documents.
   void KeepOnly(const RangeSet& keys);
 
@@ -69,7 +70,7 @@ class DurableSnapshot {
 
   // The target's tables, as RocksDB would list them.
   engine::PinnedFamily TablesOf(Prefix target) const;
-  void Link(std::span<const Prefix> targets, Use use);
+  void Link(std::span<const Prefix> targets);
   void WriteList();
   void ParseList(std::string_view list);
   void ForgetOthers(const RangeSet& keys);

@@ -22,9 +22,9 @@ std::vector<Target> TargetsOf(const Snapshot& snapshot, catalog::CollectionId id
   return targets;
 }
 
-std::optional<Deferral> DeferralOf(const Snapshot& snapshot, catalog::CollectionId id) {
+std::optional<Frontier> FrontierOf(const Snapshot& snapshot, catalog::CollectionId id) {
   const CollectionView* collection = snapshot.FindCollection(id);
-  return collection != nullptr ? collection->layout().deferral : std::nullopt;
+  return collection != nullptr ? collection->layout().frontier : std::nullopt;
 }
 
 }  // namespace
@@ -33,11 +33,11 @@ Layer::Layer(const Snapshot& snapshot, catalog::CollectionId collection)
     : database_(snapshot.database_),
       collection_(collection),
       targets_(TargetsOf(snapshot, collection)),
-      deferral_(DeferralOf(snapshot, collection)) {}
+      frontier_(FrontierOf(snapshot, collection)) {}
 
 bool Layer::Fits(const Snapshot& snapshot) const {
   return database_.lock() == snapshot.database_ && TargetsOf(snapshot, collection_) == targets_ &&
-         DeferralOf(snapshot, collection_) == deferral_;
+         FrontierOf(snapshot, collection_) == frontier_;
 }
 
 std::string_view Layer::Keep(std::string bytes) {

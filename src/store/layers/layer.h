@@ -96,7 +96,7 @@ class Layer {
   std::weak_ptr<const Database> database_;
   catalog::CollectionId collection_;
   std::vector<Target> targets_;
-  std::optional<Deferral> deferral_;
+  std::optional<Frontier> frontier_;
 
   std::deque<std::string> kept_;
   std::deque<std::string> blocks_;  // None grows past its capacity.

@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "base/pool.h"
 #include "store/database.h"
+#include "store/documents/moved_documents.h"
 #include "store/schema.h"
 #include "store/store.h"
 
@@ -35,7 +36,8 @@ void Reclaimer::Observe(const Snapshot& published) {
     garbage_since_.clear();
     observed_ = {};
     eras_.clear();
-    parts_.clear();
+    frontiers_.clear();
+    moved_.clear();
   }
   if (eras_.size() == eras_.capacity()) {
     ForgetEras();
@@ -43,7 +45,8 @@ void Reclaimer::Observe(const Snapshot& published) {
   }
   eras_.push_back({published.schema_, published.version_->GetSequenceNumber(),
                    published.schema_->prefixes.next});
-  const bool idle = garbage_since_.empty();
+  const bool idle = !HasWork();
+  ObserveFrontiers(published);
   Garbage::Diff(
       observed_, published.garbage(), [&](uint32_t id, const Family* old, const Family* now) {
         if (now == nullptr) garbage_since_.erase({*old, id});
@@ -51,29 +54,56 @@ void Reclaimer::Observe(const Snapshot& published) {
           garbage_since_[{*now, id}] = newest_garbage_ = published.version_->GetSequenceNumber();
       });
   observed_ = published.garbage();
-  if (!idle || garbage_since_.empty()) return;
+  if (!idle || !HasWork()) return;
   if (!stopping_ && !thread_.joinable()) thread_ = std::thread([this] { Work(); });
   wake_.notify_all();
 }
 
-void Reclaimer::ObservePart(const Snapshot& part) {
-  const std::lock_guard lock(mutex_);
-  if (database_ == part.database_.get()) parts_.emplace_back(part.schema_);
+// A prefix that no longer has one is garbage, and is freed whole.
+void Reclaimer::ObserveFrontiers(const Snapshot& published) {
+  const auto& all = published.schema_->moved;
+  std::erase_if(frontiers_, [&](const auto& each) { return !all.contains(each.first); });
+  std::erase_if(moved_,
+                [&](const Moved& each) { return !all.contains(each.documents->prefix().id); });
+  for (const auto& [id, documents] : all) {
+    if (std::exchange(frontiers_[id], documents->end()) == documents->end()) continue;
+    moved_.push_back({documents, published.version_->GetSequenceNumber()});
+  }
 }
 
-bool Reclaimer::HasReaders(uint64_t before, const std::set<catalog::CollectionId>& collections) {
+bool Reclaimer::KeepsMoved() const {
   const std::lock_guard lock(mutex_);
-  ForgetEras();
-  const auto has_one = [&](const std::weak_ptr<const Schema>& part) {
-    const std::shared_ptr<const Schema> schema = part.lock();
-    return schema &&
-           std::ranges::any_of(collections, [&](auto id) { return schema->Find(id) != nullptr; });
+  return !moved_.empty();
+}
+
+bool Reclaimer::FreeMoved() {
+  const std::lock_guard freeing(freeing_moved_);
+  const std::shared_ptr<Database> held = store_.Current()->database_;
+  Database& database = *held;
+  const uint64_t oldest = OldestSnapshot(database);
+  const auto is_unseen = [&](const Moved& each) {
+    return database_ == &database && each.since <= oldest;
   };
-  return (!eras_.empty() && eras_.front().began < before) || std::ranges::any_of(parts_, has_one);
+  std::vector<Moved> unseen;
+  std::unique_lock lock(mutex_);
+  std::ranges::copy_if(moved_, std::back_inserter(unseen), is_unseen);
+  if (unseen.empty()) return moved_.empty();
+  lock.unlock();
+  if (!database.IsDurable(unseen.back().since)) store_.Barrier();
+  // A prefix's latest frontier stands for its earlier ones.
+  std::map<Prefix, const MovedDocuments*> latest;
+  for (const Moved& each : unseen) latest[each.documents->prefix()] = each.documents.get();
+  bool freed = true;
+  for (const auto& [prefix, documents] : latest) {
+    freed &= database.FreeRange(prefix.family, documents->begin(), documents->end());
+  }
+  if (!freed) return false;
+  lock.lock();
+  std::erase_if(moved_, is_unseen);
+  return moved_.empty();
 }
 
 void Reclaimer::ForgetEras() {
-  std::erase_if(parts_, [](const auto& schema) { return schema.expired(); });
   std::erase_if(eras_, [](const Era& era) { return era.schema.expired(); });
 }
 
@@ -88,12 +118,7 @@ uint64_t Reclaimer::OldestSnapshot(const Database& database) {
 
 bool Reclaimer::IsSeen(Prefix prefix, uint64_t since, uint64_t oldest_snapshot) const {
   const auto first = std::ranges::upper_bound(eras_, prefix.id, {}, &Era::next_prefix);
-  const auto sees = [&](const std::weak_ptr<const Schema>& part) {
-    const std::shared_ptr<const Schema> schema = part.lock();
-    return schema && schema->owners.contains(prefix.id);
-  };
-  return oldest_snapshot < since &&
-         ((first != eras_.end() && first->began < since) || std::ranges::any_of(parts_, sees));
+  return oldest_snapshot < since && first != eras_.end() && first->began < since;
 }
 
 std::map<Prefix, uint64_t> Reclaimer::Seen(const Database& database) {
@@ -102,6 +127,9 @@ std::map<Prefix, uint64_t> Reclaimer::Seen(const Database& database) {
   std::map<Prefix, uint64_t> seen;
   for (const auto& [prefix, since] : garbage_since_) {
     if (database_ == &database && IsSeen(prefix, since, oldest)) seen.emplace(prefix, since);
+  }
+  for (const auto& [documents, since] : moved_) {
+    if (database_ == &database && oldest < since) seen[documents->prefix()] = since;
   }
   return seen;
 }
@@ -128,6 +156,7 @@ void Reclaimer::MarkTorn(Database& database, std::span<const Prefix> unseen) con
 bool Reclaimer::FreeGarbage() {
   const std::lock_guard freeing(freeing_);
   const std::shared_ptr<Database> database = store_.Current()->database_;
+  FreeMoved();
   std::vector<Prefix> unseen = Unseen(*database);
   put_off_ = false;
   // Side buffers share level 0, so freeing all of one would rewrite those that a job still fills.
@@ -159,7 +188,7 @@ uint64_t Reclaimer::NewestGarbage() const {
 
 bool Reclaimer::OnlySideBuffersAwaitFlush() const {
   const auto side = [](const auto& entry) { return entry.first.family == Family::kSide; };
-  return std::ranges::all_of(garbage_since_, side) &&
+  return moved_.empty() && std::ranges::all_of(garbage_since_, side) &&
          !store_.Current()->database_->IsDurable(newest_garbage_);
 }
 
@@ -168,7 +197,7 @@ void Reclaimer::Work() {
   std::unique_lock lock(mutex_);
   Clock::duration pause = kRoundInterval;
   while (true) {
-    wake_.wait(lock, [&] { return stopping_ || !garbage_since_.empty(); });
+    wake_.wait(lock, [&] { return stopping_ || HasWork(); });
     const Deadline patient_until = Clock::now() + kSideBufferPatience;
     do {
       if (wake_.wait_for(lock, pause, [&] { return stopping_; })) return;

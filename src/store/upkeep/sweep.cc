@@ -4,7 +4,9 @@
 
 #include "runtime/disk_ledger.h"
 #include "store/database.h"
+#include "store/documents/moved_documents.h"
 #include "store/files/durable_snapshot.h"
+#include "store/rocks.h"
 #include "store/store.h"
 #include "store/upkeep/reclaimer.h"
 
@@ -30,6 +32,25 @@ uint64_t CopiedBytes(const CollectionView& collection) {
   return static_cast<uint64_t>(std::min(share, 1.0) * static_cast<double>(collection.bytes()));
 }
 
+// About the BSON in the tables of each copy, once documents have moved. Both err high, since the
+// copies need not compress alike, and a sweep of the next one would merge its parts.
+std::pair<uint64_t, uint64_t> BytesByCopy(const CollectionView& collection) {
+  constexpr double kMargin = 1.25;
+  const Layout& layout = collection.layout();
+  const auto old_from = [&](const std::string& key) {
+    return static_cast<double>(collection.snapshot().TableBytes(
+        layout.live.documents().prefix, {static_cast<char>(Section::kData) + key, ""}));
+  };
+  const auto copied =
+      static_cast<double>(collection.snapshot().TableBytes(layout.next->documents().prefix));
+  const double all = std::max(copied + old_from(layout.frontier->part_end), 1.0);
+  const auto bson = [&](double stored) {
+    return static_cast<uint64_t>(std::min(kMargin * stored / all, 1.0) *
+                                 static_cast<double>(collection.bytes()));
+  };
+  return {bson(old_from(layout.frontier->moved)), bson(copied)};
+}
+
 bool HasBegunJob(const CollectionView& collection) {
   return std::ranges::any_of(collection.targets(), [](const BoundTarget& bound) {
     return !bound.live || bound.target.mode != Mode::kDirect;
@@ -53,9 +74,17 @@ std::vector<engine::SweptFamily> Sweep::Describe(const Snapshot& snapshot) {
   bool replays = false;
   for (const CollectionView& collection : snapshot.collections()) {
     const Layout& layout = collection.layout();
-    *of(layout.live.documents().prefix.family).live_value_bytes += collection.bytes();
-    if (layout.next) {
-      *of(layout.next->documents().prefix.family).live_value_bytes += CopiedBytes(collection);
+    const Prefix documents = layout.live.documents().prefix;
+    const auto [live, next] =
+        layout.HasMoved() ? BytesByCopy(collection)
+                          : std::pair<uint64_t, uint64_t>(
+                                collection.bytes(), layout.next ? CopiedBytes(collection) : 0);
+    *of(documents.family).live_value_bytes += live;
+    if (layout.next) *of(layout.next->documents().prefix.family).live_value_bytes += next;
+    if (const MovedDocuments* moved = MovedDocuments::Of(snapshot, documents)) {
+      const std::string end = snapshot.database_->remover().FreedEnd(moved->begin());
+      of(documents.family).freed_bytes +=
+          end.empty() ? 0 : snapshot.TableBytes(documents, {"", end.substr(kPrefixBytes)});
     }
     replays |= layout.deferral && layout.deferral->replaying();
   }
@@ -111,6 +140,8 @@ void Sweep::RemoveOrphans(Database& database) {
 bool Sweep::Step(const std::function<uint64_t()>& room, Pressure pressure) {
   std::shared_ptr<const Snapshot> snapshot = store_.Current();
   const std::shared_ptr<Database> database = snapshot->database_;
+  if (store_.ledger()->pressure() == pressure && database->HoldsUpkeep())
+    pressure = Pressure::kNone;
   if (pressure == Pressure::kNone && JobsLackRoom(*snapshot)) pressure = Pressure::kTight;
   // Rewriting the tables that a migration compares frees none of them, so their copies must fit.
   const bool rests =

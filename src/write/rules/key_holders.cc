@@ -33,11 +33,10 @@ std::shared_ptr<const store::Snapshot> AwaitSnapshot(store::Store& store, Positi
   return nullptr;
 }
 
-// Null unless it is complete, and up to date.
+// Null unless it is complete.
 const store::IndexView* LendableIndex(const store::CollectionView* collection,
                                       catalog::IndexId id) {
-  if (collection == nullptr || collection->layout().deferral) return nullptr;
-  return collection->CompleteIndex(id);
+  return collection != nullptr ? collection->CompleteIndex(id) : nullptr;
 }
 
 std::string QuestionHead(const store::CollectionView& collection, const catalog::Index& index) {

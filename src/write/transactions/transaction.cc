@@ -262,7 +262,7 @@ IndexLenders::Answers Transaction::Borrow(catalog::CollectionId id, const Effect
   if (lacking.empty()) return {};
   const std::shared_ptr<const store::Snapshot> current = services_.store.Current();
   const store::CollectionView* collection = current->FindCollection(id);
-  if (collection == nullptr || collection->layout().deferral) return {};
+  if (collection == nullptr) return {};
   return services_.sequencer.lenders().Ask(*collection, lacking).value_or(IndexLenders::Answers());
 }
 

@@ -8,7 +8,6 @@ import pymongo
 import pytest
 from harness import TIMEOUT, wait_until
 from job_tools import BY_SERIAL, Invoices
-from migrations.test_service_during_a_turn import await_release, make_tight
 from pymongo.errors import DuplicateKeyError
 from replica_tools import FaultyDisk
 from replication.test_placement import place
@@ -82,23 +81,6 @@ def test_inserts_go_on_if_only_a_member_with_priority_0_has_the_index(borrowing)
     check_writes(invoices)
     job.control("resume")
     invoices.check(BY_SERIAL)
-
-
-def test_inserts_go_on_if_only_the_member_that_is_aside_has_the_index(make_set):
-    members = make_set(3, start=False)
-    aside = members.members[2]
-    make_tight(aside)
-    migration = Invoices(members.start(), count=3000).migrate(2, rate=5)
-    await_release([aside], migration)
-    migration.limit(1)
-    aside.stop()
-    del aside.env["LD_PRELOAD"]  # It needs room for the index.
-    aside.start(wait=False)
-    leader = members.leader()
-    [late] = set(members.members) - {leader, aside}
-    invoices = Invoices(members, "other", count=300)
-    pass_lead_to_late(invoices, leader, late, aside)
-    check_writes(invoices)
 
 
 def test_racing_writers_never_share_a_borrowed_key(borrowing):

@@ -11,8 +11,6 @@ import bson
 import pytest
 from harness import wait_until
 from job_tools import BY_FIRM, BY_SERIAL, Invoices, files_of, invoice
-from migrations.test_migration_in_place import serves
-from migrations.test_service_during_a_turn import make_tight
 from pymongo import ReplaceOne
 
 DOCUMENTS, LIMIT = 300, 200
@@ -67,18 +65,14 @@ def test_a_build_ends(make_set, index):
     invoices.check(index)
 
 
-def test_a_migration_ends_in_place_and_beside_the_old_copy(make_set):
-    members = make_set(3, start=False)
-    tight = members.members[0]
-    make_tight(tight)
-    invoices = Invoices(members.start(), count=DOCUMENTS)
+def test_a_migration_ends(make_set):
+    members = make_set(3)
+    invoices = Invoices(members, count=DOCUMENTS)
     job = invoices.migrate(2, rate=1)
-    wait_until(lambda: "for lack of room for two copies" in tight.log(), "the turn")
     with rising_inserts_and_a_hot_document(invoices):
         job.limit(LIMIT)
         for member in members.members:
             job.await_phase(member, "done")
-        wait_until(lambda: serves(tight), "it to serve again")
     invoices.check()
 
 
@@ -129,16 +123,3 @@ def test_a_drain_keeps_to_its_limit_after_a_burst_of_inserts(make_set):
     job.await_phase(members.leader(), "merge")
     insert_a_burst(job, invoices)
     assert_stays_in("drain", job, members.leader())
-
-
-@pytest.mark.timed
-def test_the_replay_of_a_turn_keeps_to_its_limit_after_a_burst_of_inserts(make_set):
-    members = make_set(3, start=False)
-    tight = members.members[0]
-    make_tight(tight)
-    invoices = Invoices(members.start(), count=DOCUMENTS)
-    job = invoices.migrate(2, rate=100)
-    job.wait(tight, lambda state: state.get("docsDone"), "the turn")
-    insert_a_burst(job, invoices)
-    job.wait(tight, lambda state: state.get("backlog") and state["percent"] >= 98, "the replay")
-    assert_stays_in("drain", job, tight)

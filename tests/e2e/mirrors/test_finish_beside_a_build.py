@@ -4,8 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until
 from job_tools import Job
-from migrations.test_migration_in_place import FREE_BYTES
 from replica_tools import preload, reconfigure
+from tight_disks import BELOW_THE_LINE_FOR_JOBS
 
 ROOMY = 4 << 30
 
@@ -30,7 +30,7 @@ def test_an_index_that_commits_during_a_finish_arrives(make_set, make_mirror, tm
     )
     job = Job(source, reply["jobId"])
     with ballast.open("w") as file:
-        file.truncate(ROOMY - FREE_BYTES)
+        file.truncate(ROOMY - BELOW_THE_LINE_FOR_JOBS)
     job.wait(late, lambda state: "disk space" in state.get("note", ""), "the lack of room")
     with ThreadPoolExecutor(1) as pool:
         finish = pool.submit(mirror.finish)

@@ -4,7 +4,6 @@ import pytest
 from driver_tools import ready_indexes
 from harness import wait_until
 from job_tools import Job
-from migrations.test_service_during_a_turn import make_tight
 from pymongo import IndexModel
 from pymongo.errors import DuplicateKeyError
 
@@ -149,12 +148,10 @@ def test_a_member_that_builds_after_a_large_update_has_failed(make_set):
     assert_one_order(members)
 
 
-def turn_around(make_set, write, before=None):
-    """Calls `write` during the turn in place of one member, and lets every member migrate."""
-    members = make_set(3, start=False)
-    tight = members.members[0]
-    make_tight(tight)
-    c = six_orders(members.start())
+def migrate_around(make_set, write, before=None):
+    """Calls `write` during a migration, and lets every member finish that."""
+    members = make_set(3)
+    c = six_orders(members)
     c.insert_many({"filler": n} for n in range(100))
     if before:
         before(c)
@@ -162,14 +159,14 @@ def turn_around(make_set, write, before=None):
         members,
         c.database.command("migrate", "c", to=2, clusterBy="firm", docsPerSecond=1)["jobId"],
     )
-    job.wait(tight, lambda state: state.get("docsDone"), "the turn")
+    job.wait(members.members[0], lambda state: state.get("docsDone"), "the scan")
     write(c)
     job.await_end()
     wait_until(lambda: all("amount" in ready_indexes(m.client.shop.c) for m in members.members))
     return members
 
 
-def test_a_member_that_migrates_in_place(make_set):
+def test_an_array_that_comes_and_goes_during_a_migration(make_set):
     def come_and_go(c):
         c.insert_one(DRAFT)
         c.delete_one({"_id": "draft"})
@@ -177,4 +174,4 @@ def test_a_member_that_migrates_in_place(make_set):
     def build(c):
         c.database.command("createIndexes", "c", indexes=[INDEX], commitQuorum=3)
 
-    assert_one_order(turn_around(make_set, come_and_go, before=build))
+    assert_one_order(migrate_around(make_set, come_and_go, before=build))

@@ -9,9 +9,9 @@ from queries.test_pages_after_jobs import (
     INDEX,
     QUERY,
     assert_one_order,
+    migrate_around,
     orders_of,
     six_orders,
-    turn_around,
     without,
 )
 
@@ -22,8 +22,8 @@ def await_one_order(members, query=QUERY, **options):
     assert_one_order(members, query, **options)
 
 
-def test_members_have_one_order_after_a_build_that_began_in_a_turn(make_set):
-    """KB723: in its turn in place a member cannot read large fields that a write removes."""
+def test_members_have_one_order_after_a_build_that_began_in_a_migration(make_set):
+    """KB723: the log leaves out the large fields that a write removes."""
 
     def insert(c):
         c.insert_one({"_id": "draft", "lines": [{"amount": [1, 2], "text": "x" * 2000}]})
@@ -32,7 +32,7 @@ def test_members_have_one_order_after_a_build_that_began_in_a_turn(make_set):
         c.database.command("createIndexes", "c", indexes=[INDEX])
         c.delete_one({"_id": "draft"})
 
-    await_one_order(turn_around(make_set, build_and_delete, before=insert))
+    await_one_order(migrate_around(make_set, build_and_delete, before=insert))
 
 
 def test_members_have_one_order_after_an_upgrade(make_set, release_0_6_0):

@@ -1,6 +1,8 @@
 """A small file system of a member's own, which really fills."""
 
 import contextlib
+import os
+import shutil
 import subprocess
 
 from harness import lack
@@ -33,6 +35,14 @@ def read_only(place):
         yield
     finally:
         subprocess.run(["umount", "--lazy", place], check=True)
+
+
+def leave_free(member, megabytes):
+    """It only ever takes space, and never lets go of what it has taken."""
+    with (member.dir / "filler").open("ab") as filler:
+        more = shutil.disk_usage(member.dir).free - (megabytes << 20)
+        if more > 0:
+            os.posix_fallocate(filler.fileno(), filler.tell(), more)
 
 
 def table_bytes(member):

@@ -386,17 +386,6 @@ TEST_F(CoordinatorTest, CopiesThatAreBegunComeFirstEvenTheLeaders) {
   EXPECT_EQ(job().copiers, (Members{"a", "e"}));
 }
 
-TEST_F(CoordinatorTest, AHolderThatIsAsideMakesAMajorityBesideASlowMember) {
-  reachable_ = {"a", "b", "d"};
-  Build(/*unique=*/true);
-  progress_["c"].complete = true;
-  Report aside = MakeReport(ViewOf("c"));
-  aside.aside = true;
-  coordinator_.OnReport(aside, now_ms_);
-  Complete({"a", "b"});
-  EXPECT_TRUE(job().enforced);
-}
-
 TEST_F(CoordinatorTest, AReplacedIndexStaysUntilMembersWithoutAVoteHaveItsSuccessor) {
   nonvoters_ = {"f"};
   Build(/*unique=*/false);

@@ -48,7 +48,14 @@ TEST(StoreMachine, DamageThatAnEntryMeetsInASideBufferIsReported) {
   std::optional<test::AppliedStore> db(std::in_place, options, 1);
   db->Change(catalog::CreateCollection{"db.c"});
   const catalog::CollectionId id = db->Current()->catalog().Find("db.c")->id;
-  db->store().Run([&](store::Step& step) { step.Defer(id); });
+  db->store().Run([&](store::Step& step) {
+    step.BeginParts(id, {2, "n"});
+    step.BeginPart(id, std::string(store::kPastAllKeys));
+    for (const store::Target& target : std::vector(step.layout(id).next->targets)) {
+      step.Freeze(target.prefix);
+    }
+    step.EndPart(id);
+  });
   const std::string noise = RandomBytes(100'000);
   const auto version = [&](int n) {
     return bson::Builder().Add("_id", 1).Add("n", n).Add("pad", bson::Binary{noise}).Finish();
@@ -56,14 +63,14 @@ TEST(StoreMachine, DamageThatAnEntryMeetsInASideBufferIsReported) {
   const bson::Document old = version(0), now = version(1);
   db->Apply({effect::Encode({.body = effect::Writes{id, {{effect::Kind::kInsert, old.view()}}}})});
   db->store().Barrier();
-  db.reset();  // So that no compaction replaces the table.
-  int damaged = 0;
+  db.reset();                    // So that no compaction replaces the table.
+  std::filesystem::path buffer;  // The side family is flushed last.
   for (const auto& file : std::filesystem::recursive_directory_iterator(directory.path())) {
     if (file.path().extension() != ".sst" || file.file_size() < noise.size()) continue;
-    std::fstream(file.path()).seekp(1000) << "damage in the buffered document";
-    ++damaged;
+    buffer = std::max(buffer, file.path());
   }
-  ASSERT_GE(damaged, 1);
+  ASSERT_FALSE(buffer.empty());
+  std::fstream(buffer).seekp(1000) << "damage in the buffered document";
   db.emplace(options, 1);
 
   const std::string overlay = bson::MakeOverlay(old, now, 100);

@@ -212,18 +212,6 @@ TEST_F(OverlayTest, WhatADropLeftIsNoDamageAfterARestart) {
   EXPECT_EQ(faults_, 0);
 }
 
-TEST_F(OverlayTest, FreeingWaitsWhileAnotherCollectionsSnapshotKeepsThemApart) {
-  std::shared_ptr<const Snapshot> other = store().Without(db_->Current(), {id()});
-  Update(0, kDocuments, 1);
-  store().Barrier();
-  db_->Change(catalog::DropCollection{kNs});
-  store().FreeGarbage();  // It must end.
-  other.reset();
-  EXPECT_TRUE(store().FreeGarbage());
-  EXPECT_FALSE(db_->Current()->Scan(prefix_).Valid());
-  EXPECT_EQ(faults_, 0);
-}
-
 TEST_F(OverlayTest, TheyAreNoDeadDataEvenOnAFullDisk) {
   std::vector<std::string> entries;
   std::vector<bson::Document> documents;

@@ -1,4 +1,4 @@
-// Power cuts and failed writes at every step of a migration in place, and of one by slices.
+// Power cuts and failed writes at every step of a migration in parts, and of one by slices.
 #include <gmock/gmock.h>
 
 #include <set>
@@ -15,10 +15,15 @@ const catalog::Format kOne;
 const catalog::Format kTwo{2, "firm"};
 
 std::string StepOf(const store::Layout& layout) {
-  if (layout.deferral && layout.deferral->replaying()) return "replay";
-  if (layout.deferral && !layout.released()) return "sum";
   if (!layout.next) return "none";
   const store::Target& documents = layout.next->documents();
+  if (layout.HasMoved()) {
+    if (layout.next->targets.back().kind == store::TargetKind::kIndex) return "indexes";
+    if (layout.frontier->moved == store::kPastAllKeys) return "all moved";
+    if (layout.frontier->moved == layout.frontier->part_end) return "between parts";
+    const bool last = layout.frontier->part_end == store::kPastAllKeys;
+    return fmt::format("{} {}", last ? "last" : "middle", documents.frozen ? "merge" : "scan");
+  }
   if (documents.slice && documents.slice->end)
     return documents.slice->begin.empty() ? "first slice" : "later slice";
   return documents.mode == store::Mode::kDrain ? "compare" : documents.frozen ? "merge" : "scan";
@@ -35,12 +40,15 @@ class MigrationCutTest : public testing::TestWithParam<Scenario> {
       const test::DiskImage image = node.disk().Image(crash);
       if (std::exchange(last[crash], image) != image) images.push_back(image);
     };
-    node.disk().SetHook([&, count = 0](DiskOp op, const std::string& path) mutable {
+    node.disk().SetHook([&, count = 0, links = 0](DiskOp op, const std::string& path) mutable {
       traffic.OnDiskOp(op);
       if (op == DiskOp::kAppend) return false;
       cut(Crash::kSyncedOnly);
-      const bool own = !path.ends_with(".sst") || path.find("released") != std::string::npos;
-      if (op != DiskOp::kCreate && own)
+      const bool own = !path.ends_with(".sst");
+      // Each part's check links every table, and most of those cuts would be alike.
+      const bool passed =
+          path.find("snapshots") != std::string::npos && GetParam().in_parts && ++links % 7 != 0;
+      if (op != DiskOp::kCreate && own && !passed)
         cut(++count % 2 == 0 ? Crash::kNamesAhead : Crash::kProcess);
       return false;
     });
@@ -59,30 +67,33 @@ class MigrationCutTest : public testing::TestWithParam<Scenario> {
 
 INSTANTIATE_TEST_SUITE_P(
     , MigrationCutTest,
-    testing::Values(Scenario{.name = "InPlace", .from = kOne, .to = kTwo, .in_place = true},
-                    Scenario{.name = "BackInPlace", .from = kTwo, .to = kOne, .in_place = true},
+    testing::Values(Scenario{.name = "InParts", .from = kOne, .to = kTwo, .in_parts = true},
+                    Scenario{.name = "BackInParts", .from = kTwo, .to = kOne, .in_parts = true},
                     Scenario{.name = "BySlices", .from = kOne, .to = kTwo, .by_slices = true}),
     testing::PrintToStringParamName());
 
 TEST_P(MigrationCutTest, EveryCutRecoversExactly) {
   const std::vector<test::DiskImage> all = RecordCuts(), images = Affordable(all);
+  fmt::print("{} cuts\n", images.size());
   std::vector<std::string> steps(images.size());
   InParallel(images.size(), [&](size_t i) {
     Node node(log_, images[i]);
-    node.Open();
+    node.Open(std::chrono::seconds(GetParam().in_parts ? 3 : 0));
     const Position position = node.store().Current()->position();
     steps[i] = StepOf(node.store().Current()->FindCollection(log_.collection())->layout());
     SCOPED_TRACE(steps[i]);
     node.CheckRuns();
+    if (GetParam().in_parts) node.CheckContents();
     node.StartJobs();
     node.FinishAndCheck(position + kEntriesAfterRecovery);
   });
-  fmt::print("{} cuts\n", images.size());
   if (images.size() < all.size()) return;
   using Steps = std::vector<std::string>;
   EXPECT_THAT(
       std::set(steps.begin(), steps.end()),
-      testing::IsSupersetOf(GetParam().in_place ? Steps{"sum", "scan", "merge", "compare", "replay"}
+      testing::IsSupersetOf(GetParam().in_parts ? Steps{"scan", "merge", "between parts",
+                                                        "middle scan", "middle merge", "last scan",
+                                                        "last merge", "all moved", "indexes"}
                                                 : Steps{"first slice", "later slice"}));
 }
 
@@ -93,7 +104,7 @@ TEST_P(MigrationCutTest, FailedWritesOfItsOwnFilesOnlyDelayIt) {
   std::atomic<int> failures = 0;
   node.disk().SetHook([&, count = 0](DiskOp op, const std::string& path) mutable {
     traffic.OnDiskOp(op);
-    const bool own = path.ends_with(".run.tmp") || path.find("released") != std::string::npos;
+    const bool own = path.ends_with(".run.tmp") || path.find("snapshots") != std::string::npos;
     if (!own || ++count < 2 * failures) return false;
     count = 0;
     return ++failures < 12;

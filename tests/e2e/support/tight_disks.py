@@ -1,0 +1,40 @@
+"""Members whose disks seem to be short of room."""
+
+import os
+import time
+
+from replica_tools import preload
+
+BELOW_THE_LINE_FOR_JOBS = 180 << 20  # Enough for writes, and for release 0.6.1 to migrate in place.
+
+
+def stop_jobs_for_room(member):
+    """From its next start on."""
+    preload(member, "small_disk")
+    member.env |= {"DISK_DIR": str(member.dir / "none"), "DISK_BYTES": str(BELOW_THE_LINE_FOR_JOBS)}
+
+
+def count_own_files(member):
+    """From its next start on, its files take room on a disk of 2 GiB."""
+    preload(member, "small_disk")
+    member.env |= {"DISK_DIR": str(member.dir), "DISK_BYTES": str(2 << 30)}
+
+
+def room_for_jobs(member, collection="invoices"):
+    return member.client.shop.command(
+        "estimateJob", collection, index={"key": {"a": 1}, "name": "a"}
+    )["freeBytes"]
+
+
+def give_room(member, room):
+    """After count_own_files. It takes room if that is negative."""
+    ballast = member.dir / "ballast"
+    ballast.touch()
+    os.truncate(ballast, max(0, ballast.stat().st_size - room))
+
+
+def leave_room_for_jobs(member, room):
+    """The member notices only after a moment that it must give back its old log and spare files."""
+    for _ in range(3):
+        give_room(member, room - room_for_jobs(member))
+        time.sleep(0.4)
