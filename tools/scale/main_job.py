@@ -13,6 +13,7 @@ import argparse
 import contextlib
 import gzip
 import json
+import math
 import os
 import subprocess
 import sys
@@ -40,6 +41,7 @@ INDEXES: dict[str, Record] = {
 }
 JOBS = ("index", "unique", "index-kill", "unique-kill", "migrate")
 LEADERS_WRITES = 0.9
+GENERATOR_THREAD_RATE = 40_000  # With one to spare, since they wait for cores too.
 PIECE_BYTES = 1 << 20  # Of a machine's results, on their way through the set.
 failed = Event()  # A part on this machine has failed, so the others must not wait for it.
 
@@ -236,6 +238,7 @@ class Part:
         flags += [f"--parts={parts}", f"--part={self.place}", f"--read-from={self.address}"]
         flags += [f"--write-share={writes / (writes + reads)}", f"--sessions={options.sessions}"]
         flags += [f"--rate={parts}", f"--rate-file={self.rate_file}"]
+        flags += [f"--threads={1 + math.ceil((writes + reads) / GENERATOR_THREAD_RATE)}"]
         flags += ["--no-audit"] if options.no_audit else []
         self.rate_file.write_text("")
         with report.open("w") as stdout, said.open("w") as stderr:
