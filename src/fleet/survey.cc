@@ -6,6 +6,7 @@
 #include <set>
 
 #include "bson/fields.h"
+#include "bson/json.h"
 #include "collation/spec.h"
 #include "fleet/observe.h"
 #include "fleet/schema_file.h"
@@ -122,7 +123,7 @@ class Surveyor {
     const catalog::IndexSpec& index = *change.index;
     bson::Builder filter;
     filter.OpenArray("$and").PushOpen().Open(index.key.view().front().name);
-    filter.Add("$lte", bson::Date{WallMillis() - 1000 * index.expire_after_seconds.value_or(0)});
+    filter.Add("$lte", bson::Date{SetTime() - 1000 * index.expire_after_seconds.value_or(0)});
     filter.Close().Close().Push(index.partial_filter.value_or(bson::Document()).view());
     const int64_t expired = Count(filter.Close().Finish(), 0, collation::SpecOf(index.collator));
     cost.removed = expired;
@@ -130,6 +131,15 @@ class Surveyor {
     Refuse(change, fmt::format("the index {} would expire {} existing documents at once. To go on, "
                                "give --accept-expiry",
                                index.name, expired));
+  }
+
+  // By the clock that expiry follows.
+  int64_t SetTime() {
+    static const bson::Document command = bson::FromJson(
+        R"({"aggregate": 1, "pipeline": [{"$documents": [{"now": "$$NOW"}]}], "cursor": {}})");
+    int64_t now = 0;
+    client_.ForEach(ns_.database, command, [&](bson::View row) { now = row["now"].AsDate(); });
+    return now;
   }
 
   // Since each member started, or since the index was last shown.
