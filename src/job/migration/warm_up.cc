@@ -12,7 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kWorthPerRehearsal = 4;
+constexpr int kWorthPerRehearsal = 8;
 constexpr Clock::duration kLeastRehearsal = 1s, kLongestRehearsal = 120s;
 // A rehearsal ends once so many documents in a row took no more than so many bytes from the disk.
 constexpr uint64_t kJudgedDocuments = 512;

@@ -2,6 +2,7 @@
 #include <fstream>
 
 #include "bson/json.h"
+#include "store/documents/warmer.h"
 #include "unit/job/fixture.h"
 
 namespace underway::job {
@@ -356,6 +357,25 @@ int64_t ReadCallsOfThisThread() {
   int64_t count = -1;
   for (std::string name; name != "syscr:" && counts >> name >> count;) continue;
   return count;
+}
+
+TEST_P(MigrationTest, ARehearsalLooksUpTheCachedDocumentsAndNoOthers) {
+  if (ReadCallsOfThisThread() < 0) GTEST_SKIP() << "the kernel does not count reads";
+  StartMigration(To());
+  while (progress_.Read().phase != Phase::kVerify) ASSERT_TRUE(Advance());
+  Reopen();
+  const auto snapshot = db_->Current();
+  const auto rehearse = [&] {
+    store::Warmer warmer(snapshot, *snapshot->Find(kNs), 0, 1);
+    while (warmer.Rehearse()) continue;
+    return warmer.rehearsed();
+  };
+  EXPECT_EQ(rehearse(), 0);
+  BytesFromTablesToReadAll();
+  const int64_t before = ReadCallsOfThisThread();
+  EXPECT_THAT(rehearse(),
+              testing::AllOf(testing::Gt(model_.size() * 9 / 10), testing::Le(model_.size())));
+  EXPECT_GT(ReadCallsOfThisThread() - before, 20);  // The new copy has more blocks than that.
 }
 
 TEST_P(MigrationTest, AfterTheSwitchNoLookupReadsAFilterOrAnId) {
