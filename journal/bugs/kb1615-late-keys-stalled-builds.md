@@ -1,4 +1,4 @@
-# KB1615: builds that each fit alone waited for each other's disk space for good (narrowed)
+# KB1615: builds that each fit alone waited for each other's disk space for good
 
 **Found by** a model-run tester, with no fault and no writes. It is what the fix of KB390 left.
 
@@ -13,8 +13,9 @@ had none of the late keys either.
 
 **Cost.** On a tight disk, a build with a few very large keys may wait for another that it would have fitted beside.
 
-**What remains.** The sample has 17 places. If most of the keys lie between two of them, builds can still stall each other until one is aborted or the disk gets room. To discard one's runs would
-end that, but a job would start over for another's sake, and could at once take the room again. That was not built.
+**What remained.** The sample has 17 places. If most of the keys lay between two of them, builds could still stall each other until one was aborted.
 
 With two builds of 160 MiB whose keys lay after the last place, and about 165 MiB of room, one yielded to the other, but kept its runs, and both stopped. After one was aborted, the other reached its merge.
-`tests/known/test_late_keys.py` shows the stall in a fixed order, and checks that an abort ends it.
+
+**The second fix** is [grants](../design/disk-ledger.md#grants). A build that has outgrown its estimate takes only room that no other job needs, and if all are stuck even so, the cheapest starts again.
+`test_one_of_two_builds_ends_if_each_fits_alone` failed before it.

@@ -21,3 +21,20 @@ simply too small makes the member fall behind instead of exiting.
 The log's share of a fifth, and each claim's estimate of what it will write, stay with their owners.
 
 **Not covered.** Preallocation means little on copy-on-write file systems and thin volumes. A log on a disk of its own has no reserve, since a full disk only delays it.
+
+## Grants
+
+The planner kept a second account of the room for jobs, in three functions, and it was only advice: a round wrote up to half of all the room, whoever else needed it. So builds whose samples had missed
+their keys could stall each other for good ([KB1615](../bugs/kb1615-late-keys-stalled-builds.md)). One pure function, `job/grants`, now orders the jobs and says what each must leave to the others, and a round's writes keep to that.
+
+| Option | Outcome |
+|---|---|
+| A paused job keeps its whole grant | On paper. Nothing would ever start again, but pausing a migration to let another through would not work |
+| Revoke at once when the first job lacks room | On paper. A disk that another program fills for a minute would cost hours of work |
+| Revoke from the last job up | Written first. It would discard a migration near its end for a build that had just begun |
+| **A paused job yields only to a job whose need is known. After two minutes without room, the least work that lets one job end is revoked** | Kept. A revoked job claims what it showed, so it does not take the room again |
+
+In a model of 500 random groups of jobs, with true needs of up to the whole disk and claims of any lesser size, all ended.
+
+**What is not done.** The ledger still answers three special questions, for a part of a migration and for a build that holds up a switch, and the log's trimmer still decides when dead data gives way.
+KB435 stays: when an index and both copies cannot be on the disk together, no order of grants saves both.

@@ -6,6 +6,7 @@
 
 #include "index/keys.h"
 #include "job/checkpoint.h"
+#include "job/grants.h"
 #include "job/migration/part_sizes.h"
 #include "runtime/disk_ledger.h"
 
@@ -20,6 +21,7 @@ constexpr int64_t kSmallCollectionBytes = 256 << 20;
 constexpr uint64_t kGrownReserveBytes = uint64_t{2} << 30;
 // Smaller side buffers are not worth a level.
 constexpr uint64_t kLeastRelievedBytes = 1 << 20;
+constexpr uint64_t kLeastExcessBytes = 1 << 20;  // Over its estimate, for a build to be unbounded.
 // Of a migration. A pass that only adds indexes to the new copy counts its percent from 0 again.
 constexpr double kLaterPassShare = 0.1;
 
@@ -171,14 +173,21 @@ uint64_t BytesToCome(const store::CollectionView& collection, const Work& work,
   return Beyond(PeakBytes(collection, work, sizes), SavedBy(collection, work).bytes());
 }
 
-// What it claims against other jobs. Until its scan ends, its runs say nothing of the later keys.
-uint64_t ClaimToCome(const store::CollectionView& collection, const Work& work,
-                     const std::vector<store::Target>& targets, CopySizes& sizes) {
-  const uint64_t expected = BytesToCome(collection, work, targets, sizes);
-  if (work.kind != Work::Kind::kBuild) return expected;
+// Until its scan ends, a build's runs say nothing of the later keys.
+Holder HolderOf(const store::CollectionView& collection, const Work& work,
+                const std::vector<store::Target>& targets, CopySizes& sizes) {
+  Holder holder{.job = work.job,
+                .migration = work.kind == Work::Kind::kMigrate,
+                .held_bytes = SavedBy(collection, work).bytes(),
+                .coming_bytes = BytesToCome(collection, work, targets, sizes)};
+  holder.revocable = !holder.migration || !collection.layout().frontier;
+  if (holder.migration) return holder;
   const auto saved = DecodeCheckpoint(collection.snapshot().JobRecord(work.record));
-  if (!saved || saved->phase != Phase::kScan) return expected;
-  return std::max(expected, Beyond(BytesToBuild(collection, work.job).shared, RunBytes(*saved)));
+  if (!saved || saved->phase != Phase::kScan) return holder;
+  const uint64_t estimate = BytesToBuild(collection, work.job).shared;
+  holder.unbounded = holder.held_bytes > estimate + kLeastExcessBytes;
+  holder.coming_bytes = std::max(holder.coming_bytes, Beyond(estimate, holder.held_bytes));
+  return holder;
 }
 
 // By how much new tables of that size raise the need of compactions.
@@ -319,7 +328,10 @@ class Planner {
           migration && next && !moved && next->format != collection.definition().format;
       const bool irrevocable = migration && moved && (work.in_parts || targets.empty());
       // The side buffer itself would soon fill the disk.
-      const bool no_room = begun && !inputs_.room.keeps_begun && !irrevocable;
+      const Grant grant = begun && inputs_.long_without_room ? GrantOfBegun(work) : Grant();
+      const bool revoked = grant.kind == Grant::Kind::kRevoked;
+      if (revoked) plan_.revoked[work.job] = grant.shown_bytes;
+      const bool no_room = revoked || (begun && !inputs_.room.keeps_begun && !irrevocable);
       const bool discarded =
           unwanted || no_room || (migration && Outgrows(collection, work, targets));
       if (no_room && !unwanted) plan_.discards_for_space = true;
@@ -363,60 +375,50 @@ class Planner {
         continue;
       }
       holder = work.job;
-      claimed_[work.kind] += claim;
+      grants_ ? grants_->Add(migration, claim) : void(early_claims_[work.kind] += claim);
       // An earlier record under that key must go first.
       if (!orphans_.contains(work.record)) plan_.work.push_back(work);
     }
   }
 
-  // The room that jobs have yet to take. If more began in it, all could pause with none finished.
-  // But no migration holds up a build.
-  uint64_t ClaimedAgainst(const Work& work) {
-    HaveBegunClaim();
-    return claimed_[Work::Kind::kBuild] +
-           (work.kind == Work::Kind::kMigrate ? claimed_[Work::Kind::kMigrate] : 0);
-  }
-
-  // Jobs that began together may have outgrown their room. They then end one after another, the
-  // one that needs least first, and none loses its work.
-  bool YieldsRoom(const Work& work) {
-    if (std::ranges::distance(snapshot_.unfinished()) < 2) return false;
-    HaveBegunClaim();
-    uint64_t ahead = 0;
-    for (const auto& [migrates, bytes, job] : begun_claims_) {
-      if (job == work.job) return ahead > 0 && ahead + bytes > inputs_.room.bytes;
-      ahead += bytes;
-    }
-    return false;
-  }
-
-  void HaveBegunClaim() {
-    if (std::exchange(begun_have_claimed_, true)) return;
+  // Sizing the jobs that have begun is costly, so it waits until a grant is in question.
+  Grants& grants() {
+    if (grants_) return *grants_;
+    std::vector<Holder> holders;
     for (const store::CollectionView& collection : snapshot_.unfinished()) {
       try {
-        ClaimForBegun(collection);
+        AddHolders(collection, holders);
       } catch (const Error&) {  // Its own job will report it, and it holds up no other.
         continue;
       }
     }
+    grants_.emplace(inputs_.room.bytes, inputs_.long_without_room, std::move(holders));
+    for (const auto& [kind, bytes] : early_claims_)
+      grants_->Add(kind == Work::Kind::kMigrate, bytes);
+    return *grants_;
   }
 
-  void ClaimForBegun(const store::CollectionView& collection) {
+  void AddHolders(const store::CollectionView& collection, std::vector<Holder>& holders) {
     bool paused_build = false;  // It holds up the migration, which comes last.
     for (const auto& [work, targets, begun] : Candidates(collection)) {
       if (!begun) continue;
-      if (IsPaused(work)) {
-        paused_build = true;
-      } else if (work.kind == Work::Kind::kBuild || !paused_build) {
-        const uint64_t bytes = ClaimToCome(collection, work, targets, *inputs_.sizes);
-        claimed_[work.kind] += bytes;
-        begun_claims_.emplace(work.kind == Work::Kind::kMigrate, bytes, work.job);
-      }
+      Holder& holder = holders.emplace_back(HolderOf(collection, work, targets, *inputs_.sizes));
+      holder.paused = IsPaused(work) || (holder.migration && paused_build);
+      paused_build |= holder.paused;
     }
   }
 
-  // Estimates err low, and the store's reserve grows with the tables that jobs add.
-  static uint64_t Slack(uint64_t claims) { return claims / 4; }
+  // The jobs of one collection work in turn anyway.
+  Grant GrantOfBegun(const Work& work) {
+    return std::ranges::distance(snapshot_.unfinished()) < 2 ? Grant() : grants().Of(work.job);
+  }
+
+  // So small a build is within the error of the others' estimates, and need not wait for them.
+  Grant GrantToBegin(const Work& work, uint64_t claim) {
+    const bool migration = work.kind == Work::Kind::kMigrate;
+    const uint64_t negligible = migration ? 0 : inputs_.room.bytes / 64;
+    return claim > negligible ? grants().Ask(migration, claim) : Grant();
+  }
 
   // Whether a whole second copy has run out of room for good, and should begin again in parts.
   bool Outgrows(const store::CollectionView& collection, const Work& work,
@@ -504,11 +506,15 @@ class Planner {
       return DiskNote(needed, free) +
              (upgrading ? ". It needs less once every member has been upgraded" : "");
     }
-    // So small a build is within the error of the others' estimates, and need not wait for them.
-    const uint64_t negligible = migration ? 0 : free / 64;
-    const uint64_t others = claim > negligible ? ClaimedAgainst(work) : 0;
-    if ((others > 0 && std::max(needed, claim) + others + Slack(claim + others) > free) ||
-        (unfinished.begun && YieldsRoom(work))) {
+    if (const auto shown = inputs_.shown_bytes.find(work.job);
+        !unfinished.begun && shown != inputs_.shown_bytes.end()) {
+      claim = std::max(claim, shown->second);
+    }
+    const Grant grant = unfinished.begun
+                            ? GrantOfBegun(work)
+                            : GrantToBegin(work, claim > 0 ? std::max(needed, claim) : 0);
+    unfinished.kept_bytes = grant.kept_bytes;
+    if (grant.kind != Grant::Kind::kGranted) {
       unfinished.stalled = true;
       return "waiting for other jobs to end, since they need the disk space that is free";
     }
@@ -527,9 +533,8 @@ class Planner {
   std::set<std::string> records_;
   std::map<store::Prefix, std::string> owners_;  // The record that names each target.
   std::set<std::string> orphans_;                // Records that nothing has claimed yet.
-  std::map<Work::Kind, uint64_t> claimed_;
-  std::set<std::tuple<bool, uint64_t, catalog::JobId>> begun_claims_;  // Builds come first.
-  bool begun_have_claimed_ = false;  // That is costly, so it waits until it is needed.
+  std::optional<Grants> grants_;
+  std::map<Work::Kind, uint64_t> early_claims_;  // Of jobs that begin, until there are grants.
   Plan plan_;
 };
 

@@ -52,15 +52,18 @@ struct Unfinished {
   bool short_of_space = false;  // It migrates only in its turn.
   bool hurried = false;         // Its side buffers outgrow their room, so no rate limit holds.
   bool may_switch = false;
-  bool stalled = false;   // For want of disk space, or behind another job.
-  uint64_t buffered = 0;  // The side records written for it since the store was opened.
-  std::string note;       // Why it is not running, if it is not.
+  bool stalled = false;     // For want of disk space, or behind another job.
+  uint64_t buffered = 0;    // The side records written for it since the store was opened.
+  uint64_t kept_bytes = 0;  // Of the room for jobs, what it must leave to others. See grants.h.
+  std::string note;         // Why it is not running, if it is not.
 };
 
 struct Plan {
   std::vector<Work> work;
   std::map<catalog::JobId, Unfinished> unfinished;
   bool discards_for_space = false;
+  std::map<catalog::JobId, uint64_t>
+      revoked;  // Of those jobs, with the room that each showed it needs.
 };
 
 using TurnsOf =
@@ -85,9 +88,10 @@ struct PlanInputs {
   DiskRoom room;
   // Jobs have had no room for so long that a migration's switch may be the only way to get any.
   bool long_without_room = false;
-  bool may_move = false;       // Every member can read a store with a frontier.
-  bool keeps_moved = false;    // See Store::KeepsMoved.
-  bool prefers_parts = false;  // Even with room for a second copy.
+  std::map<catalog::JobId, uint64_t> shown_bytes;  // From earlier plans' `revoked`.
+  bool may_move = false;                           // Every member can read a store with a frontier.
+  bool keeps_moved = false;                        // See Store::KeepsMoved.
+  bool prefers_parts = false;                      // Even with room for a second copy.
   TurnsOf turns = EveryTurn;
   bool copying = false;                  // Another member's store is about to replace this one.
   std::vector<catalog::JobId> verdicts;  // Wanted, and not yet reached.

@@ -32,8 +32,9 @@ struct Environment {
   Progress& progress;
   bool migration = false;
   bool in_place = false;
-  bool holds_up_switch = false;  // See Work.
-  bool in_parts = false;         // Likewise.
+  bool holds_up_switch = false;                             // See Work.
+  bool in_parts = false;                                    // Likewise.
+  std::function<uint64_t()> kept_bytes = [] { return 0; };  // As in its Grant.
 
   runtime::Task::Options TaskOptions() const;
   // As many as the options and the rate limit call for.

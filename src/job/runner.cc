@@ -264,13 +264,21 @@ void Runner::Replan(std::unique_lock<std::mutex>& lock) {
     inputs.room = DiskRoom::Of(store_.UpdateLedger());
     if (inputs.room.bytes > 0 || snapshot->unfinished().empty()) had_room_at_ = Clock::now();
     inputs.long_without_room = Clock::now() - had_room_at_ > kLongWithoutRoom;
+    inputs.shown_bytes = shown_bytes_;
     Plan plan = MakePlan(*snapshot, inputs);
     if (plan.discards_for_space) {
       options_.make_room();
       inputs.room = DiskRoom::Of(store_.UpdateLedger());
       plan = MakePlan(*snapshot, inputs);
     }
-    if (std::ranges::any_of(plan.work, &Work::holds_up_switch)) had_room_at_ = Clock::now();
+    for (const auto& [job, bytes] : plan.revoked) {
+      LogWarning("job {} starts again, so that another has the disk space to end", job);
+      shown_bytes_[job] = bytes;
+    }
+    std::erase_if(shown_bytes_,
+                  [&](const auto& job) { return !plan.unfinished.contains(job.first); });
+    if (!plan.revoked.empty() || std::ranges::any_of(plan.work, &Work::holds_up_switch))
+      had_room_at_ = Clock::now();
     // A part goes on below the line for jobs, so nothing need give way to its next round.
     uint64_t need = 0;
     for (const Work& work : plan.work) {
@@ -455,6 +463,12 @@ void Runner::Execute(Task& task) {
   changed_.notify_all();
 }
 
+uint64_t Runner::KeptBytes(catalog::JobId job) {
+  const std::lock_guard lock(mutex_);
+  const auto unfinished = plan_.unfinished.find(job);
+  return unfinished == plan_.unfinished.end() ? 0 : unfinished->second.kept_bytes;
+}
+
 void Runner::Perform(Task& task) {
   const Environment env{store_,
                         options_,
@@ -464,7 +478,8 @@ void Runner::Perform(Task& task) {
                         task.work.kind == Work::Kind::kMigrate,
                         /*in_place=*/false,
                         task.work.holds_up_switch,
-                        task.work.in_parts};
+                        task.work.in_parts,
+                        [&] { return KeptBytes(task.work.job); }};
   if (task.work.kind == Work::Kind::kDiscard) {
     if (!task.work.discarded.empty()) {
       LogInfo(

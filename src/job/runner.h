@@ -101,6 +101,7 @@ class Runner {
   void Follow(const store::Snapshot& snapshot);
   std::shared_ptr<Progress> ProgressOf(catalog::JobId job);
   void Execute(Task& task);
+  uint64_t KeptBytes(catalog::JobId job);
   void Perform(Task& task);
   void Settle(Task& task);
   bool AwaitSwitch(Task& task);
@@ -122,7 +123,8 @@ class Runner {
   uint64_t wakes_ = 0;
   uint64_t planned_wakes_ = 0;
   bool store_failed_ = false;
-  Clock::time_point had_room_at_ = Clock::now();  // The supervisor's.
+  Clock::time_point had_room_at_ = Clock::now();    // The supervisor's.
+  std::map<catalog::JobId, uint64_t> shown_bytes_;  // Likewise. See PlanInputs.
   Plan plan_;
   std::map<std::string, Task> tasks_;  // By record, as are failures.
   std::map<std::string, Failure> failures_;

@@ -1,18 +1,14 @@
-"""Two builds whose samples miss their keys share too little room."""
+"""Two builds whose samples miss their keys share too little room (KB1615)."""
 
-import contextlib
 import os
 
 from disks.test_large_writes_on_small_disks import await_measurement
-from harness import wait_until
 from job_tools import Job
-from known_bugs import known_bug
 from own_disk import leave_free, own_disk
 
 INDEX = {"key": {"lines": 1, "text": 1}, "name": "lines"}
 
 
-@known_bug("KB1615", "builds that have used up the disk together wait until one is aborted")
 def test_one_of_two_builds_ends_if_each_fits_alone(make_set):
     members = make_set(1, flags=["--cache-mb", 64], start=False)
     [member] = members.members
@@ -30,9 +26,6 @@ def test_one_of_two_builds_ends_if_each_fits_alone(make_set):
             options = {"indexes": [INDEX], "docsPerSecond": 50, "wait": False}
             return Job(members, shop.command("createIndexes", name, **options)["jobId"])
 
-        def ended(job):
-            return job.on(member)["phase"] == "done"
-
         first = build("a")
         first.wait(member, lambda state: state["percent"] >= 70, "its merge")
         first.control("pause")  # It stands for a slow one, so that the order is certain.
@@ -40,12 +33,5 @@ def test_one_of_two_builds_ends_if_each_fits_alone(make_set):
         second.wait(member, lambda state: "disk space" in state.get("note", ""), "a full disk")
         first.control("resume")
         first.limit(0)
-        with contextlib.suppress(AssertionError):
-            wait_until(lambda: ended(first) or ended(second), timeout=20)
-            return
-        second.control("abort")
-        with contextlib.suppress(AssertionError):
-            first.await_phase(member, "done")
-        if not ended(first):
-            raise RuntimeError("the build does not fit alone either")
-        raise AssertionError("a build ended only once the other was aborted")
+        first.await_phase(member, "done")
+        assert "starts again" not in member.log_path.read_text()
