@@ -72,8 +72,30 @@ From the first step 5 an abort finishes the migration and then migrates back, se
 The member finishes it as it starts, before it applies, votes or serves (`src/job/migration/in_place.h`). So apply never meets a deferral.
 The turns, the waits for sessions and cursors, snapshots without a collection, the deferral in apply and the exact measure of growth are gone.
 
-MEASURED
+## Measured
+
+Three members shared four busy cores. Each had a loop device capped at 25 MiB/s each way, a store of about 1.1 GB, and 300 MiB free above the line at which jobs wait.
+The traffic was 800 operations a second, five in six of them writes. The driver was `tools/capped_jobs.py migrate`, changed to count each device's bytes. Each column is one run, from before dense blocks.
+
+| | Turns in place | Parts |
+|---|---|---|
+| Until every member is done | 848 s | 518 s |
+| A member serves no reads for | 200 to 306 s | 0 s |
+| A follower's disk reads, with the traffic's | 4.7 to 5.1 GB | about 10 GB |
+| A follower's disk writes, with the traffic's | 3.8 to 4.5 GB | about 6 GB |
+| 99th percentile of reads, before and during | 8 and 25 ms | 11 and 47 ms |
+| 99th percentile of writes | 10 and 63 ms | 19 and 123 ms |
+| Longest pause | 106 ms | 390 ms |
+
+So the set is done sooner and nobody leaves service. But each member moves more, and all are busy at once, so clients wait longer meanwhile.
+
+The number of parts does not grow with the store: `tests/unit/job/parts_test.cc` finds at most 8 from 16 GiB to 4 TiB, with a quarter free. That is the planner's arithmetic, not a run.
 
 ## What stands in the way
 
-STANDS
+- **The aim of moving at most three times the store is missed.** Documents that do not compress need four: they are read, written to runs, read back and written. The checks and the indexes come on top.
+  After the switch the parts lie in levels of their own, and upkeep merges them once more. Tables cut at the bounds of large tenants could move down without that.
+- **The new indexes need room beside the old ones:** all of them, and the largest again for its runs. So a quarter suffices only if the indexes are under about an eighth of the store. A turn dropped the old ones first, and needed less. The way back after an abort needs the same room. Option D would mend this.
+- **A scan of moved documents fetches them one by one,** and has no columns. So does an index build that runs between the first part and the switch.
+- A snapshot session or an open cursor holds the range that was moved after it began, and so can hold up the next part.
+- A set in which a member still runs 0.6.1 waits for room or for the upgrade.
