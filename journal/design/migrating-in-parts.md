@@ -99,3 +99,13 @@ The number of parts does not grow with the store: `tests/unit/job/parts_test.cc`
 - **A scan of moved documents fetches them one by one,** and has no columns. So does an index build that runs between the first part and the switch.
 - A snapshot session or an open cursor holds the range that was moved after it began, and so can hold up the next part.
 - A set in which a member still runs 0.6.1 waits for room or for the upgrade.
+
+## Streams
+
+Not built. The prototype wrote the 64 largest firms straight into final tables, and took a capped migration from 361 s to 286. It did not resume. They are the way to move fewer bytes, and would fit as follows.
+
+- A stream lives within one part, and is ingested before that part's merge, which keeps deletes anyway. So streams add no new rule to the merge.
+- A checkpoint names each stream's file, synced length and last key. A second small file gets the length of each block.
+- After a crash a stream is not reopened. It is cut at its synced length, read once to make its index, filter and columns, and finished as a table. New streams begin beside it.
+- A damaged stream gives its firm's documents back to the scan: the part is scanned again for that firm alone.
+- They need documents in ascending order, so one reader, or streams for each worker's range. They are only for a disk that is the limit, and only from format 1.
