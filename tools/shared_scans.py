@@ -8,6 +8,7 @@ need root. A --baseline builds in turn on the same data. Every index is checked 
 import argparse
 import contextlib
 import os
+import signal
 import statistics
 import subprocess
 import sys
@@ -122,12 +123,15 @@ def turn(options: argparse.Namespace, layout: Layout, system: System, slow: floa
     with running(system, layout, options.out, layout.scratch) as members:
         with contextlib.ExitStack() as limits:
             flags = ("--job=none", "--no-audit", "--seconds=3600", f"--rate={options.rate}")
-            traffic = subprocess.Popen(
-                generator(options, layout, *flags), stdout=subprocess.DEVNULL
-            )
+            progress = layout.scratch / "traffic.jsonl"
+            progress.unlink(missing_ok=True)
+            command = generator(options, layout, *flags, f"--progress-file={progress}")
+            traffic = subprocess.Popen(command, stdout=subprocess.DEVNULL)
             limits.callback(traffic.wait)
             limits.callback(traffic.kill)
-            time.sleep(5)
+            # The generator first reads every invoice on the leader.
+            while traffic.poll() is None and not (progress.exists() and progress.read_text()):
+                time.sleep(0.5)
             for number, member in enumerate(members):
                 disk = layout.scratch / str(number)
                 if options.cap_mb:
@@ -145,6 +149,7 @@ def turn(options: argparse.Namespace, layout: Layout, system: System, slow: floa
 
 def main() -> None:
     options = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that it removes its disks.
     options.out.mkdir(parents=True, exist_ok=True)
     systems = [System("baseline", options.baseline)] if options.baseline else []
     systems.append(System("underway", options.underway))

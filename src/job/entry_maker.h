@@ -54,12 +54,13 @@ class EntryMaker {
   // From now on, the first slot's entry holds a reference if its document is cached.
   void ReferToCached(const store::CollectionView& collection) { cached_.emplace(collection); }
 
-  // Returns the size of the document, if it had to look at that.
-  size_t Make(store::DocumentScan& scan, auto& sink) {
+  // Returns the size of the document, if it had to look at that. A build may skip some slots.
+  size_t Make(store::DocumentScan& scan, auto& sink, uint64_t skipped_slots = 0) {
     if (targets_.new_copy) return MakeForCopy(scan, sink);
     const bool plain = scan.group() == nullptr && !values_.empty() && scan.Plain(values_);
     size_t bytes = 0;
     for (Slot& slot : slots_) {
+      if (skipped_slots != 0 && (skipped_slots >> slot.number & 1) != 0) continue;
       if (slot.plain) {
         const index::PartialFilter* partial = slot.function.generator()->partial();
         if (partial != nullptr && !partial->Matches(scan.document())) continue;
@@ -84,11 +85,6 @@ class EntryMaker {
     const uint32_t made = MakeRows(slots_[0], scan, std::min(most, scan.rows_in_turn()), sink);
     if (made > 1) scan.Skip(made - 1);
     return made;
-  }
-
-  // That of the one index, if MakeRows serves it.
-  std::optional<uint8_t> slot_of_rows() const {
-    return takes_rows_ ? std::optional(slots_[0].number) : std::nullopt;
   }
 
   // By the targets' own definition alone.

@@ -94,10 +94,10 @@ class Round {
     bool StepUncounted(size_t bytes) {
       return Spend(1 + static_cast<int64_t>(bytes / kBytesPerItem));
     }
-    // Or after several short items, up to items_to_check().
-    bool StepShort(int64_t items) {
+    // Or after several items, up to items_to_check(). Most are short.
+    bool StepShort(int64_t items, size_t bytes = 0) {
       items_ += items;
-      return Spend(items);
+      return Spend(items + static_cast<int64_t>(bytes / kBytesPerItem));
     }
     int64_t items_to_check() const { return std::clamp<int64_t>(left_, 1, 2 * kItemsPerYield); }
 

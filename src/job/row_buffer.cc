@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <numeric>
 
 #include "base/metrics.h"
-#include "index/spec.h"
 #include "sort/records.h"
 #include "store/indexes/plain_entry.h"
 
@@ -18,21 +18,95 @@ using column::Slot;
 constexpr int kWordBits = 64;
 constexpr size_t kWordBytes = sizeof(uint64_t);
 constexpr size_t kMostPacked = 4;
-constexpr size_t kSampledRows = 512;
-constexpr int kSpareBits = 4;  // For values that the sample did not show.
+constexpr uint32_t kSampledBatches = 8;
+constexpr size_t kPatternsTried = 3;
+constexpr int64_t kRowsBetweenPlans = 1024;  // After one that failed.
+constexpr int kSpareBits = 4;                // For values that the sample did not show.
+constexpr size_t kFittingPercent = 97;       // Of the rests. A few long ones do not widen all.
 // A rest ends in its size and that of its document key. No comparison gets that far, or to the
 // stray bytes before them, since keys differ and none is a prefix of another.
 constexpr size_t kSizesBytes = 2;
 constexpr size_t kMostRestBytes = (sort::kMostRecordWords - 1) * kWordBytes - kSizesBytes;
-constexpr size_t kMostNumberKeyBytes = 16;
+// Writing a key may change bytes far past its end.
+constexpr size_t kMostKeyRoom = 3 * column::kMaxValueBytes + 32 + kPaddingBytes;
+constexpr size_t kSlackWords = (kMostRestBytes + kMostKeyRoom) / kWordBytes + 1;
+constexpr size_t kMostIntegerKeyBytes = 16;
 constexpr size_t kRunHeaderBytes = 4;
 constexpr size_t kRowsPerYield = 4096;
 
 metrics::Counter packed_rows("underway_build_packed_rows_total",
                              "Rows that builds sorted as numbers, which is the fastest way.");
 
+constexpr uint64_t kSignBit = uint64_t{1} << 63;
+constexpr uint64_t kOdd = UINT64_MAX;  // The variant of a value that is never taken.
+
+// Each kind of number has its bytes, a variant, and an integer that orders the values of one
+// variant and from which they can be made again.
+struct Int32s {
+  static int64_t Number(const char* bytes) { return Load<int32_t>(bytes); }
+  static uint64_t Variant(const char* /*bytes*/) { return 0; }
+  static int32_t Bytes(int64_t number, uint64_t /*variant*/) {
+    return static_cast<int32_t>(number);
+  }
+};
+
+struct Dates {
+  static int64_t Number(const char* bytes) { return Load<int64_t>(bytes); }
+  static uint64_t Variant(const char* /*bytes*/) { return 0; }
+  static int64_t Bytes(int64_t number, uint64_t /*variant*/) { return number; }
+};
+
+struct Int64s : Dates {
+  static uint64_t Variant(const char* bytes) {
+    return std::in_range<int32_t>(Number(bytes)) ? 1 : 0;
+  }
+};
+
+struct Doubles {
+  static int64_t Number(const char* bytes) { return Bytes(Load<int64_t>(bytes), 0); }
+  // Whether it is whole.
+  static uint64_t Variant(const char* bytes) {
+    const auto value = Load<double>(bytes);
+    if (std::isnan(value) || Load<uint64_t>(bytes) == kSignBit) return kOdd;
+    return std::trunc(value) == value ? 1 : 0;
+  }
+  static int64_t Bytes(int64_t number, uint64_t /*variant*/) {
+    return number < 0 ? number ^ INT64_MAX : number;
+  }
+};
+
+struct Decimals {
+  static int64_t Number(const char* bytes) {
+    return Load<int64_t>(bytes + kWordBytes) < 0 ? -Load<int64_t>(bytes) : Load<int64_t>(bytes);
+  }
+  // Its exponent, in place, if it is finite and its coefficient is a positive int64_t.
+  static uint64_t Variant(const char* bytes) {
+    constexpr uint64_t kCoefficientBits = (uint64_t{1} << 49) - 1;
+    const uint64_t high = Load<uint64_t>(bytes + kWordBytes) & ~kSignBit;
+    const bool usual =
+        high >> 61 != 3 && (high & kCoefficientBits) == 0 && Load<int64_t>(bytes) > 0;
+    return usual ? high : kOdd;
+  }
+  static std::array<uint64_t, 2> Bytes(int64_t number, uint64_t variant) {
+    return {static_cast<uint64_t>(std::abs(number)), number < 0 ? variant | kSignBit : variant};
+  }
+};
+
+// Calls `use(kind, type)`, unless the type is no number or date.
+[[gnu::always_inline]] inline bool AsNumbers(Type type, const auto& use) {
+  const auto as = [&]<Type kType>(auto kind) __attribute__((always_inline)) {
+    if (type == kType) use(kind, std::integral_constant<Type, kType>());
+    return type == kType;
+  };
+  return as.template operator()<Type::kInt32>(Int32s()) ||
+         as.template operator()<Type::kDate>(Dates()) ||
+         as.template operator()<Type::kInt64>(Int64s()) ||
+         as.template operator()<Type::kDouble>(Doubles()) ||
+         as.template operator()<Type::kDecimal>(Decimals());
+}
+
 bool IsNumber(Type type) {
-  return type == Type::kInt32 || type == Type::kInt64 || type == Type::kDate;
+  return AsNumbers(type, [](auto /*kind*/, Type /*type*/) {});
 }
 
 // The hint of such a value depends on no more than Field says, and it marks nothing.
@@ -41,93 +115,162 @@ bool IsRegular(Type type) {
          type == Type::kBinary || type == Type::kBool;
 }
 
-int64_t NumberAt(const char* bytes, Type type) {
-  return type == Type::kInt32 ? Load<int32_t>(bytes) : Load<int64_t>(bytes);
-}
-
 int BitsOf(int64_t least, int64_t most) {
   return static_cast<int>(std::bit_width(static_cast<uint64_t>(most) - least));
 }
 
-// Its rank and its type.
-uint32_t ShapeOf(const Slot& slot) {
-  static_assert(offsetof(Slot, rank) == 4 && offsetof(Slot, size) == 7);
-  return std::bit_cast<uint64_t>(slot) >> 32 & 0xffffff;
+}  // namespace
+
+RowBuffer::RowBuffer(Room& room, uint8_t slot, const index::KeyGenerator& generator,
+                     size_t first_path, std::optional<RowFilter> filter)
+    : room_(room),
+      part_(room.parts++),
+      slot_(slot),
+      generator_(generator),
+      filter_(std::move(filter)),
+      most_packed_(kMostPacked) {
+  for (const index::KeyField& field : generator.fields()) {
+    fields_.push_back({first_path + fields_.size(), field.descending});
+  }
 }
 
-// How many of the slots have the first one's type and rank.
-uint32_t CountAlike(const Slot* slots, uint32_t count) {
-  uint32_t alike = 1;
-  const uint32_t shape = ShapeOf(slots[0]);
-  while (alike < count && ShapeOf(slots[alike]) == shape) ++alike;
+RowMask RowBuffer::Take(const Rows& rows, RowMask documents) {
+  RowMask left_out = 0, wanted = documents;
+  if (filter_) {
+    const RowFilter::Verdicts verdicts = filter_->Judge(rows, documents);
+    left_out = verdicts.no;
+    wanted = verdicts.yes;
+    if (wanted == 0) return left_out;
+  }
+  Gather(rows);
+  if (generator_.sparse()) {
+    RowMask missing = wanted;
+    for (const Field& field : fields_) missing &= field.values.OfType(rows, Type::kMissing);
+    left_out |= missing;
+    wanted &= ~missing;
+  }
+  if (capacity_ == 0) {
+    rows_until_plan_ -= std::popcount(wanted);
+    if (rows_until_plan_ >= 0) return left_out;
+    rows_until_plan_ = Plan(rows) ? 0 : kRowsBetweenPlans;
+    if (capacity_ == 0) return left_out;
+    Gather(rows);
+  }
+  CHECK(!full());
+  const RowMask taken = PutRests(rows, wanted & Alike(rows));
+  if (taken == 0 || !PutNumbers(taken)) return left_out;
+  count_ += std::popcount(taken);
+  return left_out | taken;
+}
+
+void RowBuffer::Gather(const Rows& rows) {
+  for (Field& field : fields_) field.values.Gather(rows, field.path);
+}
+
+// Those of the gathered rows that follow the pattern.
+RowMask RowBuffer::Alike(const Rows& rows) const {
+  RowMask alike = rows.all();
+  for (const Field& field : fields_) {
+    alike &= field.values.OfType(rows, field.type);
+    if (field.type == Type::kInt32 || field.type == Type::kDate) continue;
+    AsNumbers(field.type, [&](auto kind, Type /*type*/) {
+      RowMask others = 0;
+      ForEachRow(alike, [&](uint32_t r) {
+        others |= RowMask{kind.Variant(field.values[r].bytes().data()) != field.variant} << r;
+      });
+      alike &= ~others;
+    });
+  }
+  for (size_t i = 1; i < order_.size(); ++i) {
+    const RowValues &before = fields_[order_[i - 1]].values, &after = fields_[order_[i]].values;
+    const auto in_order = [&](uint32_t r) {
+      return before.slots()[r].rank < after.slots()[r].rank;
+    };
+    if (!before.uniform() || !after.uniform()) {
+      alike &= rows.Where(in_order);
+    } else if (!in_order(0)) {
+      return 0;
+    }
+  }
   return alike;
 }
 
-}  // namespace
-
-RowBuffer::RowBuffer(sort::SortBuffer& others, uint8_t slot, const index::KeyGenerator& generator)
-    : others_(others), slot_(slot), generator_(generator), most_packed_(kMostPacked) {}
-
-uint32_t RowBuffer::Take(store::DocumentScan& scan, uint32_t most) {
-  if (!useful_ || outgrown_ || most == 0 || scan.group() == nullptr) return 0;
-  if (capacity_ == 0 && !Plan(scan)) return 0;
-  const column::Group& group = *scan.group();
-  const size_t skipped = group.keys()[scan.row()].size() - scan.key().size();
-  uint32_t rows = std::min<size_t>({most, scan.rows_in_turn(), kBatch, capacity_ - count_});
-  if (rows != 0) rows = Bind(group, scan.row(), rows);
-  if (rows != 0) rows = PutRests(group.keys(), scan.row(), skipped, rows);
-  if (rows == 0 || !PutNumbers(rows)) return 0;
-  count_ += rows;
-  if (rows > 1) scan.Skip(rows - 1);
-  return rows;
-}
-
-// The scan's row is the pattern, and others of its group say which fields are worth packing.
-bool RowBuffer::Plan(store::DocumentScan& scan) {
-  if (!PlanFields(scan)) return false;
-  const column::Group& group = *scan.group();
-  std::vector<uint32_t> sample{scan.row()};
-  const uint32_t gap = group.keys().size() / kSampledRows + 1;
-  for (uint32_t row = 0; row < group.keys().size(); row += gap) {
-    if (Bind(group, row, 1) != 0) sample.push_back(row);
+// A sample of the rows' group gives the pattern, and says which fields are worth packing.
+bool RowBuffer::Plan(const Rows& rows) {
+  std::vector<Rows> sample;
+  const uint32_t size = rows.group.keys().size();
+  const uint32_t gap = std::max(size / kSampledBatches, Rows::kMost);
+  for (uint32_t first = 0; first < size; first += gap) {
+    sample.push_back({rows.group, first, std::min(size - first, Rows::kMost), rows.base_bytes});
   }
-  PlanPacking(sample, group);
-  const size_t rest_bytes =
-      MostRestBytes(sample, group, group.keys()[scan.row()].size() - scan.key().size());
-  useful_ = rest_bytes <= kMostRestBytes;
-  if (!useful_) return false;
+  sample.push_back(rows);
+  if (!PlanFields(sample)) return false;
+  PlanPacking(sample);
+  const size_t rest_bytes = UsualRestBytes(sample);
+  if (rest_bytes > kMostRestBytes) return false;
   rest_words_ = (rest_bytes + kSizesBytes + kWordBytes - 1) / kWordBytes;
-  // The sort needs room for each record twice.
-  const size_t words = std::max(row_words(), 2 * (1 + rest_words_));
-  capacity_ = others_.Lend() / words;
-  useful_ = capacity_ != 0;
-  entry_bytes_ = kRunHeaderBytes + sort::kHeadBytes + packed_.size() * kMostNumberKeyBytes / 2 +
+  entry_bytes_ = kRunHeaderBytes + sort::kHeadBytes + packed_.size() * kMostIntegerKeyBytes / 2 +
                  rest_words_ * kWordBytes + hint_.size();
-  return useful_;
+  if (room_.words == 0) room_.words = std::max<size_t>(room_.others.Lend() / room_.parts, 1);
+  // The sort needs room for each record twice.
+  const size_t capacity = (room_.words - std::min(room_.words, kSlackWords)) /
+                          std::max(row_words(), 2 * (1 + rest_words_));
+  capacity_ = capacity >= 2 * kBatch ? capacity : 0;
+  return capacity_ != 0;
 }
 
-bool RowBuffer::PlanFields(store::DocumentScan& scan) {
-  const std::vector<index::KeyField>& indexed = generator_.fields();
-  std::array<column::PlainValue, index::kMaxFields> room;
-  const std::span values(room.data(), indexed.size());
-  if (scan.group()->Plain(scan.row(), values) != true ||
-      !std::ranges::all_of(values, [](const auto& v) { return IsRegular(v.value.type()); })) {
-    return false;
+// Of the patterns of a few rows, it takes the one that most follow.
+bool RowBuffer::PlanFields(std::span<const Rows> sample) {
+  const Rows* best = nullptr;
+  size_t most = 0, tried = 0;
+  for (const Rows& rows : sample) {
+    if (!TakePattern(rows)) continue;
+    size_t count = 0;
+    ForEachAlike(sample, [&](const Rows& /*rows*/, uint32_t /*r*/) { ++count; });
+    if (count > most) best = &rows;
+    most = std::max(most, count);
+    if (++tried == kPatternsTried) break;
   }
-  fields_.clear();
-  for (size_t i = 0; i < values.size(); ++i) {
-    const bson::Value value = values[i].value;
-    fields_.push_back({value.type(), indexed[i].descending,
-                       value.is(Type::kInt64) && std::in_range<int32_t>(value.AsInt64())});
-  }
-  order_.resize(generator_.dotted() ? 0 : values.size());
-  std::iota(order_.begin(), order_.end(), 0);
-  std::ranges::sort(order_, {}, [&](size_t i) { return values[i].rank; });
-  hint_ = store::PlainEntry(generator_).Hint(values);
-  return true;
+  return best != nullptr && TakePattern(*best);
 }
 
-void RowBuffer::PlanPacking(std::span<const uint32_t> rows, const column::Group& group) {
+// From the first of these rows that can be one.
+bool RowBuffer::TakePattern(const Rows& rows) {
+  Gather(rows);
+  std::vector<column::PlainValue> values(fields_.size());
+  const auto take = [&](uint32_t r) {
+    for (size_t i = 0; i < fields_.size(); ++i) {
+      Field& field = fields_[i];
+      field.type = field.values.slots()[r].type;
+      if (!IsRegular(field.type)) return false;
+      values[i] = {field.values[r], field.values.slots()[r].rank};
+      field.variant = 0;
+      AsNumbers(field.type, [&](auto kind, Type /*type*/) {
+        field.variant = kind.Variant(values[i].value.bytes().data());
+      });
+      if (field.variant == kOdd) return false;
+    }
+    return true;
+  };
+  for (uint32_t r = 0; r < rows.count; ++r) {
+    if (!take(r)) continue;
+    order_.resize(generator_.dotted() ? 0 : values.size());
+    std::iota(order_.begin(), order_.end(), 0);
+    std::ranges::sort(order_, {}, [&](size_t i) { return values[i].rank; });
+    hint_ = store::PlainEntry(generator_).Hint(values);
+    return true;
+  }
+  return false;
+}
+
+void RowBuffer::ForEachAlike(std::span<const Rows> sample, const auto& visit) {
+  for (const Rows& rows : sample) {
+    Gather(rows);
+    ForEachRow(Alike(rows), [&](uint32_t r) { visit(rows, r); });
+  }
+}
+
+void RowBuffer::PlanPacking(std::span<const Rows> sample) {
   packed_.clear();
   int bits = 0;
   for (size_t i = 0; i < std::min(fields_.size(), most_packed_); ++i) {
@@ -135,125 +278,93 @@ void RowBuffer::PlanPacking(std::span<const uint32_t> rows, const column::Group&
     Packed packed;
     const bool sized = field.type == Type::kString || field.type == Type::kBinary;
     if (!IsNumber(field.type)) packed.numbers.emplace(sized ? sizeof(uint32_t) : 0);
-    for (const uint32_t row : rows) {
-      CHECK(Bind(group, row, 1) == 1);
-      const std::string_view bytes(field.bytes + field.slots->at, field.slots->size);
-      const int64_t number = packed.numbers ? static_cast<int64_t>(packed.numbers->Number(bytes))
-                                            : NumberAt(bytes.data(), field.type);
+    size_t count = 0;
+    ForEachAlike(sample, [&](const Rows& /*rows*/, uint32_t r) {
+      const std::string_view bytes = field.values[r].bytes();
+      int64_t number = packed.numbers ? static_cast<int64_t>(packed.numbers->Number(bytes)) : 0;
+      AsNumbers(field.type, [&](auto kind, Type /*type*/) { number = kind.Number(bytes.data()); });
       packed.least = std::min(packed.least, number);
       packed.most = std::max(packed.most, number);
-    }
+      ++count;
+    });
     bits += BitsOf(packed.least, packed.most);
-    const bool distinct = packed.numbers && packed.numbers->size() > rows.size() * 3 / 4;
-    if (distinct || bits + kSpareBits > kWordBits) return;
+    const bool distinct = packed.numbers && packed.numbers->size() > count * 3 / 4;
+    if (distinct || (i > 0 && bits + kSpareBits > kWordBits)) return;
     packed_.push_back(std::move(packed));
   }
 }
 
-size_t RowBuffer::MostRestBytes(std::span<const uint32_t> rows, const column::Group& group,
-                                size_t skipped) {
-  rest_.reserve(bson::MostKeyBytes({Type::kBinary, {nullptr, 0}}) + 3 * column::kMaxValueBytes +
-                kMostRestBytes + kPaddingBytes);
-  size_t most = 0;
-  for (const uint32_t row : rows) {
-    CHECK(Bind(group, row, 1) == 1);
-    size_t bytes = group.keys()[row].size() - skipped;
+size_t RowBuffer::UsualRestBytes(std::span<const Rows> sample) {
+  std::array<char, kMostKeyRoom> room;
+  std::vector<size_t> sizes;
+  ForEachAlike(sample, [&](const Rows& rows, uint32_t r) {
+    size_t& bytes = sizes.emplace_back(rows.DocumentKey(r).size());
     for (const Field& field : std::span(fields_).subspan(packed_.size())) {
-      const bson::Value value(field.type, {field.bytes + field.slots->at, field.slots->size});
-      bytes += bson::WriteKey(rest_.data(), value, field.descending) - rest_.data();
+      bytes += bson::WriteKey(room.data(), field.values[r], field.descending) - room.data();
     }
-    most = std::max(most, bytes);
-  }
-  return most;
+  });
+  std::ranges::sort(sizes);
+  return sizes[sizes.size() * kFittingPercent / 100];
 }
 
-// Returns how many of the rows follow the pattern, and points each field at their slots. Those lie
-// side by side, since so do the documents on the way.
-uint32_t RowBuffer::Bind(const column::Group& group, uint32_t first, uint32_t rows) {
-  if (group.top(first).type != Type::kDocument) return 0;
-  rows = CountAlike(group.roots()[0]->slots + first, rows);
-  for (size_t i = 0; i < fields_.size(); ++i) {
-    Field& field = fields_[i];
-    const column::Group::Step* step = group.roots()[i];
-    const Slot* slots = step->slots + first;
-    while (!step->last) {
-      if (slots->type != Type::kDocument) return 0;
-      step = step->field;
-      slots = step->slots + (slots->at & step->mask);
-      if (slots->type == Type::kMissing) return 0;
-      rows = CountAlike(slots, rows);
-    }
-    if (slots->type != field.type) return 0;
-    field.slots = slots;
-    field.bytes = step->bytes;
-    field.rank = slots->rank;
-    if (field.type != Type::kInt64) continue;
-    rows = std::find_if(slots, slots + rows,
-                        [&](Slot slot) {
-                          return std::in_range<int32_t>(Load<int64_t>(field.bytes + slot.at)) !=
-                                 field.narrow;
-                        }) -
-           slots;
-    if (rows == 0) return 0;
-  }
-  return std::ranges::is_sorted(order_, {}, [&](size_t i) { return fields_[i].rank; }) ? rows : 0;
-}
-
-// Returns how many fit. A group's keys are padded.
-uint32_t RowBuffer::PutRests(const column::Keys& keys, uint32_t first, size_t skipped,
-                             uint32_t rows) {
+// Returns those that fit. A group's keys are padded.
+RowMask RowBuffer::PutRests(const Rows& rows, RowMask alike) {
   const std::span<const Field> unpacked = std::span(fields_).subspan(packed_.size());
   const size_t row_bytes = row_words() * kWordBytes;
   const size_t room = rest_words_ * kWordBytes - kSizesBytes;
   char* to = reinterpret_cast<char*>(row(count_ + 1) - rest_words_);
-  for (uint32_t i = 0; i < rows; ++i, to += row_bytes) {
+  RowMask fitting = alike;
+  ForEachRow(alike, [&, batch = rows](uint32_t r) __attribute__((always_inline)) {
     sort::PrefetchLater(to);
-    std::string_view key = keys[first + i];
-    key.remove_prefix(skipped);
+    const std::string_view key = batch.DocumentKey(r);
     size_t size = 0;
-    // Each may overshoot into later rows, or into the sort's room.
+    // Each may overshoot into later rows, or into the slack.
     for (const Field& field : unpacked) {
-      const Slot slot = field.slots[i];
-      if (size + slot.size > room + sizeof(uint32_t)) return i;
-      size = store::PlainEntry::WriteColumnKey(
-                 to + size, {field.type, {field.bytes + slot.at, slot.size}}, field.descending) -
-             to;
+      size = store::PlainEntry::WriteColumnKey(to + size, field.values[r], field.descending) - to;
+      if (size > room) break;
     }
-    if (size + key.size() > room) return i;
+    if (size + key.size() > room) [[unlikely]] {
+      fitting &= ~(RowMask{1} << r);
+      return;
+    }
     CopyPadded(to + size, key.data(), key.size());
     to[room] = static_cast<char>(size + key.size());
     to[room + 1] = static_cast<char>(key.size());
-  }
-  return rows;
+    to += row_bytes;
+  });
+  return fitting;
 }
 
 // False if one word would no longer hold them.
-bool RowBuffer::PutNumbers(uint32_t rows) {
+bool RowBuffer::PutNumbers(RowMask rows) {
   const size_t words = row_words();
   std::array<std::pair<int64_t, int64_t>, kMostPacked> ranges;
   int bits = 0;
   for (size_t i = 0; i < packed_.size(); ++i) {
     Packed& packed = packed_[i];
-    int64_t least = packed.least, most = packed.most;
-    const auto put = [&, slots = fields_[i].slots, bytes = fields_[i].bytes](auto number_of) {
+    const auto put = [&](auto number_of) __attribute__((always_inline)) {
+      const Slot* const slots = fields_[i].values.slots();
+      const char* const bytes = fields_[i].values.bytes();
+      int64_t least = packed.least, most = packed.most;
       uint64_t* to = row(count_) + i;
-      for (const Slot slot : std::span(slots, rows)) {
-        const int64_t number = number_of(std::string_view(bytes + slot.at, slot.size));
+      ForEachRow(rows, [&](uint32_t r) __attribute__((always_inline)) {
+        const int64_t number = number_of(std::string_view(bytes + slots[r].at, slots[r].size));
         least = std::min(least, number);
         most = std::max(most, number);
         *std::exchange(to, to + words) = number;
-      }
+      });
+      ranges[i] = {least, most};
+      bits += BitsOf(least, most);
     };
     if (!packed.numbers) {
-      fields_[i].type == Type::kInt32 ? put([](auto v) { return Load<int32_t>(v.data()); })
-                                      : put([](auto v) { return Load<int64_t>(v.data()); });
-    } else if (packed.numbers->size() + rows <= sort::Dictionary::kMostValues) {
-      put([&](auto v) { return static_cast<int64_t>(packed.numbers->Number(v)); });
+      AsNumbers(fields_[i].type, [&](auto kind, Type /*type*/) {
+        put([kind](std::string_view bytes) { return kind.Number(bytes.data()); });
+      });
+    } else if (packed.numbers->size() + kBatch <= sort::Dictionary::kMostValues) {
+      put([&](auto bytes) { return static_cast<int64_t>(packed.numbers->Number(bytes)); });
     } else {
       bits = kWordBits + 1;
     }
-    ranges[i] = {least, most};
-    bits += BitsOf(least, most);
     outgrown_ = bits > kWordBits;
     if (!outgrown_) continue;
     most_packed_ = i;
@@ -285,18 +396,20 @@ std::vector<uint16_t> RowBuffer::Rank(const Field& field, Packed& packed) {
 }
 
 void RowBuffer::Sort() {
-  if (count_ == 0) return;
   packed_rows.Add(static_cast<int64_t>(count_));
   std::array<std::vector<uint16_t>, kMostPacked> ranks;
-  entry_room_ = sort::kHeadBytes + kMostRestBytes + hint_.size() + 3 * kPaddingBytes;
+  entry_room_ = sort::kHeadBytes + rest_words_ * kWordBytes + hint_.size() + 3 * kPaddingBytes;
   for (size_t i = packed_.size(), shift = 0; i-- > 0;) {
     Packed& packed = packed_[i];
     packed.bits = BitsOf(packed.least, packed.most);
     packed.shift = static_cast<int>(std::exchange(shift, shift + packed.bits) % kWordBits);
-    size_t most_bytes = kMostNumberKeyBytes;
+    size_t most_bytes = kMostIntegerKeyBytes;
     if (packed.numbers) {
       ranks[i] = Rank(fields_[i], packed);
       most_bytes = std::ranges::max(packed.keys, {}, &std::string_view::size).size();
+    } else if (fields_[i].type == Type::kDouble || fields_[i].type == Type::kDecimal) {
+      static constexpr std::array<char, 2 * kWordBytes> kBytes{};
+      most_bytes = bson::MostKeyBytes({Type::kDecimal, {kBytes.data(), kBytes.size()}});
     }
     entry_room_ += most_bytes;
   }
@@ -304,7 +417,7 @@ void RowBuffer::Sort() {
 
   // A record is no longer than a row, so each takes only the room of rows that are done.
   const size_t words = row_words();
-  uint64_t* const records = others_.lent();
+  uint64_t* const records = row(0);
   for (size_t first = 0; first < count_; first += kBatch) {
     if (first % kRowsPerYield == 0) runtime::Yield();
     const size_t rows = std::min(kBatch, count_ - first);
@@ -334,70 +447,66 @@ void RowBuffer::Sort() {
                     records + count_ * (1 + rest_words_));
 }
 
-// Of the next batch of records. False if there is none.
-bool RowBuffer::MakeEntries() {
-  if (drained_ == count_) return false;
+// Appends one packed field to the key of each record.
+void RowBuffer::WriteFields(size_t field, std::span<char*> ends, const uint64_t* records) const {
+  const Packed& packed = packed_[field];
+  const uint64_t mask = packed.bits == 0 ? 0 : UINT64_MAX >> (kWordBits - packed.bits);
+  const auto write = [&, shift = packed.shift, words = 1 + rest_words_](auto write_key) {
+    for (size_t r = 0; r < ends.size(); ++r)
+      ends[r] = write_key(ends[r], records[r * words] >> shift & mask);
+  };
+  if (packed.numbers) {
+    return write([keys = packed.keys.data()](char* at, uint64_t rank) {
+      return CopyPadded(at, keys[rank].data(), keys[rank].size());
+    });
+  }
+  AsNumbers(fields_[field].type, [&](auto kind, auto type) {
+    write([kind, type, descending = fields_[field].descending, variant = fields_[field].variant,
+           least = static_cast<uint64_t>(packed.least),
+           most = static_cast<uint64_t>(packed.most)](char* at, uint64_t code) {
+      const auto bytes =
+          kind.Bytes(static_cast<int64_t>(descending ? most - code : least + code), variant);
+      return bson::WriteKey(at, {type(), {reinterpret_cast<const char*>(&bytes), sizeof bytes}},
+                            descending);
+    });
+  });
+}
+
+std::span<const RowBuffer::Entry> RowBuffer::NextEntries() {
+  if (drained_ == count_) {
+    packed_.clear();
+    outgrown_ = false;
+    capacity_ = count_ = drained_ = 0;
+    return {};
+  }
+  if (drained_ == 0) Sort();
   runtime::Yield();
   const size_t words = 1 + rest_words_;
   const size_t count = std::min(kBatch, count_ - drained_);
-  const uint64_t* const records = others_.lent() + drained_ * words;
+  const uint64_t* const records = row(0) + drained_ * words;
   std::array<char*, kBatch> ends;
+  char* const entries = entries_.data();
+  const size_t step = entry_room_;
+  const auto slot = static_cast<char>(slot_);
   for (size_t r = 0; r < count; ++r) {
     sort::PrefetchLater(records + r * words);
-    char* const entry = entries_.data() + r * entry_room_;
-    entry[0] = static_cast<char>(slot_);
+    char* const entry = entries + r * step;
+    entry[0] = slot;
     entry[1] = static_cast<char>(store::Section::kData);
     ends[r] = entry + sort::kHeadBytes;
   }
-  for (size_t i = 0; i < packed_.size(); ++i) {
-    const Packed& packed = packed_[i];
-    const uint64_t mask = packed.bits == 0 ? 0 : UINT64_MAX >> (kWordBits - packed.bits);
-    const auto write = [&, shift = packed.shift](auto write_key) {
-      for (size_t r = 0; r < count; ++r)
-        ends[r] = write_key(ends[r], records[r * words] >> shift & mask);
-    };
-    const auto write_numbers = [&](Type type, auto like) __attribute__((always_inline)) {
-      write([type, descending = fields_[i].descending, least = static_cast<uint64_t>(packed.least),
-             most = static_cast<uint64_t>(packed.most)](char* at, uint64_t code) {
-        const auto number = static_cast<decltype(like)>(descending ? most - code : least + code);
-        return bson::WriteKey(at, {type, {reinterpret_cast<const char*>(&number), sizeof number}},
-                              descending);
-      });
-    };
-    if (packed.numbers) {
-      write([keys = packed.keys.data()](char* at, uint64_t rank) {
-        return CopyPadded(at, keys[rank].data(), keys[rank].size());
-      });
-    } else if (fields_[i].type == Type::kInt32) {
-      write_numbers(Type::kInt32, int32_t{});
-    } else if (fields_[i].type == Type::kDate) {
-      write_numbers(Type::kDate, int64_t{});
-    } else {
-      write_numbers(Type::kInt64, int64_t{});
-    }
-  }
+  for (size_t i = 0; i < packed_.size(); ++i) WriteFields(i, {ends.data(), count}, records);
   const size_t room = rest_words_ * kWordBytes - kSizesBytes;
   const std::string_view hint = hint_;
-  const char* entry = entries_.data();
-  for (size_t r = 0, step = entry_room_; r < count; ++r, entry += step) {
+  for (size_t r = 0; r < count; ++r) {
     const char* const rest = reinterpret_cast<const char*>(records + r * words + 1);
     char* const value = CopyPadded(ends[r], rest, rest[room]);
     *value = rest[room + 1];
     CopyBytes(value + 1, hint);
-    key_sizes_[r] = value - entry;
+    made_[r] = {entries + r * step, value};
   }
   drained_ += count;
-  made_ = count;
-  next_ = 0;
-  return true;
-}
-
-// Rows that are seldom alike only take memory from the others.
-void RowBuffer::Clear(size_t others) {
-  if (capacity_ != 0 && !outgrown_ && others > count_) useful_ = false;
-  packed_.clear();
-  outgrown_ = false;
-  capacity_ = count_ = drained_ = made_ = next_ = 0;
+  return {made_.data(), count};
 }
 
 }  // namespace underway::job

@@ -1,81 +1,73 @@
-// Sorts rows of columns as numbers, and makes their entries only afterwards. One thread.
+// Sorts one index's rows of columns as numbers, and makes their entries only afterwards. One
+// thread.
 //
 // A SortBuffer writes each key, reads it back to pack it into a word, and reads it again at a
 // random place once the words are sorted. That was most of a build's time. But the rows of most
 // collections are alike: each indexed field has one type, and the fields have one order. Such a row
-// becomes a record of a fixed size. Its first word packs the leading fields: an integer or a date
+// becomes a record of a fixed size. Its first word packs the leading fields: a number or a date
 // takes the bits of its range, and another value those of its rank among the distinct ones. The
-// remaining bytes of the key follow as they are. Any other entry goes to the SortBuffer, and Drain
-// merges both.
+// remaining bytes of the key follow as they are. Other rows are left to the caller.
 //
-// Invariant: Drain gives exactly the entries that EntryMaker would have made, in the same order.
+// Invariant: it gives exactly the entries that EntryMaker would have made, in their order.
 #pragma once
 
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "index/keys.h"
+#include "job/rows.h"
 #include "sort/dictionary.h"
 #include "sort/sort_buffer.h"
-#include "store/documents/document_scan.h"
-#include "store/key_order.h"
 
 namespace underway::job {
 
 class RowBuffer {
  public:
-  // The arguments must outlive it. It takes its memory from `others`. The index has no filter and
-  // no collation, and its fields are the scans' paths.
-  RowBuffer(sort::SortBuffer& others, uint8_t slot, const index::KeyGenerator& generator);
+  // The memory of several buffers, in equal parts. The first that needs it borrows it.
+  struct Room {
+    sort::SortBuffer& others;
+    size_t parts = 0;
+    size_t words = 0;  // Of each. 0 until it is borrowed.
+  };
 
-  // Takes up to `most` documents from the scan's on, while they are alike. Returns how many, and
-  // leaves the scan at the last. Documents must come in the order of their keys.
-  uint32_t Take(store::DocumentScan& scan, uint32_t most);
+  // The first three must outlive it. The index has no collation, and its fields are the scan's
+  // paths from `first_path` on.
+  RowBuffer(Room& room, uint8_t slot, const index::KeyGenerator& generator, size_t first_path,
+            std::optional<RowFilter> filter);
 
-  bool full() const { return count_ != 0 && count_ == capacity_; }
+  // Returns those of the rows that it has taken, or that the index leaves out.
+  RowMask Take(const Rows& rows, RowMask documents);
+
+  uint8_t slot() const { return slot_; }
+  bool full() const { return outgrown_ || (capacity_ != 0 && count_ + Rows::kMost > capacity_); }
   // About those of their entries.
   uint64_t bytes() const { return count_ * entry_bytes_; }
 
-  // As SortBuffer::Drain, for both buffers.
-  void Drain(auto visit) {
-    const size_t others = others_.size();
-    Sort();
-    const auto visit_next = [&] {
-      const std::string_view key = KeyAt(next_);
-      visit(PaddedKey{key}, std::string_view(key.end(), 1 + hint_.size()));
-      ++next_;
-    };
-    others_.Drain([&](PaddedKey key, std::string_view value) {
-      const auto precedes = [&](size_t i) { return store::CompareBytes(KeyAt(i), key.bytes) < 0; };
-      while (HasNext() && precedes(next_)) {
-        for (const size_t end = precedes(made_ - 1) ? made_ : next_ + 1; next_ < end;) visit_next();
-      }
-      visit(key, value);
-    });
-    while (HasNext()) visit_next();
-    Clear(others);
-  }
+  // A padded key, which its value follows.
+  using Entry = std::string_view;
+  // The next few in order, until the next call. With none, the buffer is empty again.
+  std::span<const Entry> NextEntries();
+  size_t value_size() const { return 1 + hint_.size(); }
 
  private:
-  static constexpr size_t kBatch = 64;  // Rows are taken, and entries made, a field at a time.
+  static constexpr size_t kBatch = Rows::kMost;  // Entries too are made a field at a time.
 
-  // What the rows have in common in one field.
   struct Field {
-    bson::Type type;
+    size_t path;
     bool descending;
-    bool narrow;  // It is a 64-bit integer that 32 bits would hold, which the hint must say.
-    // In the batch that is being taken.
-    const column::Slot* slots = nullptr;
-    const char* bytes = nullptr;
-    uint16_t rank = 0;
+    // What the rows have in common. A variant is whatever else of a number its hint depends on.
+    bson::Type type = bson::Type::kMissing;
+    uint64_t variant = 0;
+    RowValues values;  // Of the batch at hand.
   };
   // The same for one that is packed.
   struct Packed {
-    std::optional<sort::Dictionary> numbers;  // None for an integer or a date.
+    std::optional<sort::Dictionary> numbers;  // None for a number or a date.
     int64_t least = INT64_MAX, most = INT64_MIN;
     // Once sorted.
     int bits = 0, shift = 0;
@@ -83,34 +75,36 @@ class RowBuffer {
     std::vector<std::string_view> keys;  // Of the numbered values, by rank. They are padded.
   };
 
-  bool Plan(store::DocumentScan& scan);
-  bool PlanFields(store::DocumentScan& scan);
-  void PlanPacking(std::span<const uint32_t> rows, const column::Group& group);
-  size_t MostRestBytes(std::span<const uint32_t> rows, const column::Group& group, size_t skipped);
-  uint32_t Bind(const column::Group& group, uint32_t first, uint32_t rows);
-  uint32_t PutRests(const column::Keys& keys, uint32_t first, size_t skipped, uint32_t rows);
-  bool PutNumbers(uint32_t rows);
-  uint64_t* row(size_t number) { return others_.lent() + number * row_words(); }
+  void Gather(const Rows& rows);
+  RowMask Alike(const Rows& rows) const;
+  bool Plan(const Rows& rows);
+  bool PlanFields(std::span<const Rows> sample);
+  bool TakePattern(const Rows& rows);
+  void ForEachAlike(std::span<const Rows> sample, const auto& visit);
+  void PlanPacking(std::span<const Rows> sample);
+  size_t UsualRestBytes(std::span<const Rows> sample);
+  RowMask PutRests(const Rows& rows, RowMask alike);
+  bool PutNumbers(RowMask rows);
+  uint64_t* row(size_t number) {
+    return room_.others.lent() + part_ * room_.words + number * row_words();
+  }
   size_t row_words() const { return std::max<size_t>(packed_.size(), 1) + rest_words_; }
 
   static std::vector<uint16_t> Rank(const Field& field, Packed& packed);
   void Sort();
-  bool HasNext() { return next_ < made_ || MakeEntries(); }
-  bool MakeEntries();
-  std::string_view KeyAt(size_t i) const {
-    return {entries_.view().data() + i * entry_room_, key_sizes_[i]};
-  }
-  void Clear(size_t others);
+  void WriteFields(size_t field, std::span<char*> ends, const uint64_t* records) const;
 
-  sort::SortBuffer& others_;
+  Room& room_;
+  const size_t part_;
   const uint8_t slot_;
   const index::KeyGenerator& generator_;
-  // What earlier rows have taught.
-  bool useful_ = true;
-  size_t most_packed_;
-
-  // The plan, which lasts until Drain. There is none while `capacity_` is 0.
+  std::optional<RowFilter> filter_;
   std::vector<Field> fields_;
+  // What earlier rows have taught.
+  size_t most_packed_;
+  int64_t rows_until_plan_ = 0;
+
+  // The plan, which lasts until it is empty again. There is none while `capacity_` is 0.
   std::vector<size_t> order_;  // Of the fields in their documents, unless that does not matter.
   std::string hint_;
   std::vector<Packed> packed_;
@@ -121,13 +115,11 @@ class RowBuffer {
 
   // A row is a word for each packed field, and then its rest. Sort makes them records.
   size_t count_ = 0;
-  ByteBuffer rest_;
 
   size_t drained_ = 0;  // Records.
   ByteBuffer entries_;  // Of a batch, each in `entry_room_` bytes.
   size_t entry_room_ = 0;
-  std::array<uint32_t, kBatch> key_sizes_{};
-  size_t made_ = 0, next_ = 0;
+  std::array<Entry, kBatch> made_;
 };
 
 }  // namespace underway::job

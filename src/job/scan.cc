@@ -5,7 +5,7 @@
 #include <iterator>
 #include <utility>
 
-#include "job/row_buffer.h"
+#include "job/row_sorter.h"
 #include "job/sample.h"
 #include "job/sharing/shared_scan.h"
 
@@ -150,8 +150,8 @@ class Scanner {
         maker_(shared.source.targets, shared.documents.paths(), shared.large_keys),
         sample_(shared.source.current, shared.source.collection, shared.documents.paths(), maker_) {
     if (shared.source.references) maker_.ReferToCached(shared.documents.Collection());
-    if (const std::optional<uint8_t> slot = maker_.slot_of_rows()) {
-      rows_.emplace(buffer, *slot, *shared.source.targets.functions[*slot]->generator());
+    if (const auto& paths = shared.source.paths) {
+      rows_ = RowSorter::For(shared.source.targets, *paths, buffer);
     }
   }
 
@@ -197,13 +197,15 @@ class Scanner {
     }
     multikey_[slot] |= fields;
   }
-  // One document's entries may fill many runs. It is among the sources of each.
+  // The entries of one document, or of one batch, may fill many runs. It is among the sources of
+  // each.
   void Release() {
-    run_.sources.Add({std::exchange(from_, scan_->key()), Successor(scan_->key())});
-    const Range document{from_, Successor(from_)};
-    split_.Add(document);
+    const Range at_hand =
+        batch_.value_or(Range{std::string(scan_->key()), Successor(scan_->key())});
+    run_.sources.Add({std::exchange(from_, at_hand.begin), at_hand.end});
+    split_.Add(at_hand);
     Spill();
-    split_.Add(document);
+    split_.Add(at_hand);
     holds_rest_ = true;
   }
 
@@ -241,21 +243,47 @@ class Scanner {
   // One document or several. False once the round is over.
   bool Take(store::DocumentScan& scan) {
     const auto most = static_cast<uint32_t>(std::min(sample_.gap(), stride_.items_to_check()));
-    uint32_t rows = rows_ ? rows_->Take(scan, most) : 0;
+    size_t looked_at = 0;
+    uint32_t rows = rows_ ? TakeRows(scan, most, looked_at) : 0;
     if (rows == 0) rows = maker_.MakeRows(scan, most, *this);
     if (rows != 0) {
       sample_.Pass(rows);
       run_.documents += rows;
-      bytes_ += rows * kLeastDocumentBytes;
-      return stride_.StepShort(rows);
+      document_bytes_ += looked_at;
+      bytes_ += rows * kLeastDocumentBytes + looked_at;
+      return stride_.StepShort(rows, looked_at);
     }
     sample_.Visit(scan);
-    const size_t looked_at = maker_.Make(scan, *this);
+    looked_at = maker_.Make(scan, *this);
     document_bytes_ += scan.from_table() ? scan.document().bytes().size() : looked_at;
     const size_t bytes = std::max(looked_at, kLeastDocumentBytes);
     ++run_.documents;
     bytes_ += bytes;
     return stride_.Step(bytes);
+  }
+
+  // Returns how many documents, and leaves the scan at the last. It adds the sizes of any that it
+  // had to look at.
+  uint32_t TakeRows(store::DocumentScan& scan, uint32_t most, size_t& looked_at) {
+    const RowSorter::Batch batch = rows_->Take(scan, most);
+    if (batch.rows == 0) return 0;
+    const uint32_t first = scan.row();
+    const auto move_to = [&](uint32_t r) {
+      if (first + r != scan.row()) scan.Skip(first + r - scan.row());
+    };
+    if (batch.unfinished != 0) {
+      const column::Keys& keys = scan.group()->keys();
+      const size_t base_bytes = keys[first].size() - scan.key().size();
+      batch_ = {std::string(scan.key()),
+                Successor(keys[first + batch.rows - 1].substr(base_bytes))};
+      ForEachRow(batch.unfinished, [&](uint32_t r) {
+        move_to(r);
+        looked_at += maker_.Make(scan, *this, batch.DoneSlots(r));
+      });
+      batch_.reset();
+    }
+    move_to(batch.rows - 1);
+    return batch.documents;
   }
 
   bool pipelined() const { return shared_.source.pipelined && !rows_; }
@@ -326,10 +354,11 @@ class Scanner {
   bool holds_rest_ = false;
   Round::Stride stride_;
   SortBuffer& buffer_;
-  std::optional<RowBuffer> rows_;
-  Run run_;                         // What the buffers will become.
-  std::string from_;                // Of this piece, the first key that is not among its sources.
-  RangeSet split_;                  // Those of its sources that have entries in other runs too.
+  std::unique_ptr<RowSorter> rows_;
+  std::optional<Range> batch_;  // The documents whose entries are being made, if they are several.
+  Run run_;                     // What the buffers will become.
+  std::string from_;            // Of this piece, the first key that is not among its sources.
+  RangeSet split_;              // Those of its sources that have entries in other runs too.
   Position first_ = kMaxPosition;   // It has read no older state.
   uint64_t document_bytes_ = 0;     // Of the whole documents that it has read.
   std::vector<uint32_t> multikey_;  // By slot: the multikey entries in `buffer_`.

@@ -8,7 +8,7 @@
 namespace underway::sort {
 
 inline constexpr size_t kLeastRecordWords = 2;
-inline constexpr size_t kMostRecordWords = 5;
+inline constexpr size_t kMostRecordWords = 8;
 
 // A record is a number, and then bytes. The bytes break ties if `by_bytes`, and otherwise the sort
 // is stable. `scratch` has room for as many records.

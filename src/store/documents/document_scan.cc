@@ -168,7 +168,7 @@ struct DocumentScan::State {
       if (order == 0 && heads[at].age < heads[at + 1].age) return false;
       std::swap(heads[at], heads[at + 1]);
     }
-    return false;
+    return heads.size() == 1;
   }
 
   // To the newest version of the next key.

@@ -1,5 +1,6 @@
 // Builds that read only the paths that they need make what whole documents would.
 #include "base/metrics.h"
+#include "bson/decimal.h"
 #include "bson/json.h"
 #include "job/sample.h"
 #include "sort/dictionary.h"
@@ -182,6 +183,14 @@ bson::Document RegularDocument(test::RandomBson& random, bson::Value id, int num
   out.Add("phrase", "more than sixteen bytes " + few(9)).Add("same", "x");
   out.Add("code", std::to_string(random.Bits()).substr(0, odd ? 18 : 9));
   out.Add("oid", bson::Value(bson::Type::kObjectId, few(5).append(12, '\0').substr(0, 12)));
+  const int cents = random.Below(2000) - 500;
+  out.Add("price", odd ? random.Pick({-0.0, 0.0, std::nan(""), HUGE_VAL}) : cents / 100.0);
+  out.Add("real", std::bit_cast<double>(random.Bits())).Add("whole", 1.0 * cents);
+  const std::string money = odd ? random.Pick({"NaN", "-0.00", "1.5", "1234567890123456789012.12"})
+                                : fmt::format("{}E-2", cents);
+  out.Add("money", bson::Decimal::FromString(money)->ToValue().value());
+  if (random.OneIn(3)) out.Add("rare", few(3));
+  out.Add("mail", std::to_string(random.Bits()) + few(odd ? 60 : 20));
   out.Add("flag", random.OneIn(2)).Add("bin", bson::Binary{few(3), random.Pick<uint8_t>({0, 4})});
   out.Open("sub").Add(odd ? "other" : "n", random.Below(5)).Add("word", few(3)).Close();
   if (!odd) out.Add("late", random.Below(3));
@@ -189,9 +198,10 @@ bson::Document RegularDocument(test::RandomBson& random, bson::Value id, int num
 }
 
 TEST_F(ColumnsTest, RowsThatAreSortedAsNumbersGiveTheEntriesOfTheirDocuments) {
-  const std::vector<std::string> all = {"int",  "long", "huge",  "date",    "drift", "word",
-                                        "same", "code", "oid",   "phrase",  "flag",  "bin",
-                                        "late", "_id",  "sub.n", "sub.word"};
+  const std::vector<std::string> all = {"int",   "long",  "huge",  "date",     "drift", "word",
+                                        "same",  "code",  "oid",   "phrase",   "flag",  "bin",
+                                        "late",  "_id",   "sub.n", "sub.word", "price", "real",
+                                        "whole", "money", "rare",  "mail"};
   const int64_t before = PackedRows();
   int builds = 0;
   for (int seed = 0; seed < 4; ++seed) {
@@ -212,7 +222,11 @@ TEST_F(ColumnsTest, RowsThatAreSortedAsNumbersGiveTheEntriesOfTheirDocuments) {
     write(1);
     store().Barrier();
     write(97);
-    for (int number = 0; number < 16; ++number, ++builds) {
+    for (int n = 0; seed == 0 && n < kDocuments; n += 1 + random.Below(30)) {
+      db_->Delete(kNs, std::to_string(n - 100));
+    }
+    if (seed % 2 == 0) store().Barrier();
+    const auto any_spec = [&](std::string name) {
       std::vector<std::string> paths = all;
       bson::Builder key;
       for (int fields = random.Pick({1, 2, 2, 3, 3, 6}); fields > 0; --fields) {
@@ -220,10 +234,28 @@ TEST_F(ColumnsTest, RowsThatAreSortedAsNumbersGiveTheEntriesOfTheirDocuments) {
         key.Add(*path, random.Pick({1, 1, -1}));
         paths.erase(path);
       }
-      catalog::IndexSpec spec = Spec("regular", "{}");
+      catalog::IndexSpec spec = Spec(std::move(name), "{}");
       spec.key = key.Finish();
-      if (spec.key.view().begin()->name == "_id") continue;
-      const catalog::JobId job = StartBuild({spec});
+      if (random.OneIn(3)) {
+        spec.partial_filter = bson::FromJson(random.Pick(
+            {R"({"int": {"$gt": -200}})", R"({"rare": {"$exists": true}, "sub.n": {"$lt": 4}})",
+             R"({"$or": [{"word": {"$in": ["a", "ab"]}}, {"int": {"$lte": 0}}, {"rare": null}]})",
+             R"({"int.a": {"$exists": true}})", R"({"money": {"$gte": 1}, "flag": true})"}));
+      } else {
+        spec.sparse = random.OneIn(3);
+      }
+      return spec;
+    };
+    for (int number = 0; number < 24; ++number, ++builds) {
+      std::vector<catalog::IndexSpec> specs;
+      for (int count = random.Pick({1, 1, 3}); count > 0; --count) {
+        catalog::IndexSpec spec = any_spec(std::to_string(count));
+        const auto same = [&](const catalog::IndexSpec& other) { return other.key == spec.key; };
+        if (spec.key.view().begin()->name == "_id" || std::ranges::any_of(specs, same)) continue;
+        specs.push_back(std::move(spec));
+      }
+      if (specs.empty()) continue;
+      const catalog::JobId job = StartBuild(specs);
       while (Advance()) ASSERT_FALSE(builder_->state().whole_documents);
       ExpectTheDefinitionsEntries(job);
       db_->Change(catalog::AbortJob{job});
@@ -231,6 +263,33 @@ TEST_F(ColumnsTest, RowsThatAreSortedAsNumbersGiveTheEntriesOfTheirDocuments) {
     db_->Change(catalog::DropCollection{kNs});
   }
   EXPECT_GT(PackedRows() - before, builds * kDocuments / 4);
+}
+
+TEST_F(ColumnsTest, UsualKindsOfIndexAreSortedAsNumbers) {
+  test::RandomBson random(0);
+  db_->Change(catalog::CreateCollection{kNs, kFormat1});
+  std::vector<bson::Document> documents;
+  for (int n = 0; n < kDocuments; ++n) {
+    documents.push_back(RegularDocument(random, bson::OwnedValue::Int32(n).value(), n));
+  }
+  db_->Put(kNs, documents);
+  store().Barrier();
+  catalog::IndexSpec partial = Spec("partial", R"({"date": 1})");
+  partial.partial_filter = bson::FromJson(R"({"int": {"$gt": -290}})");
+  const std::vector<std::vector<catalog::IndexSpec>> builds = {
+      {Spec("double", R"({"price": -1})")},
+      {Spec("decimal", R"({"flag": 1, "money": 1})")},
+      {Spec("long", R"({"mail": 1})")},
+      {partial},
+      {Spec("a", R"({"oid": 1})"), Spec("b", R"({"int": 1, "real": 1})"), partial}};
+  for (const std::vector<catalog::IndexSpec>& specs : builds) {
+    const int64_t before = PackedRows();
+    const catalog::JobId job = StartBuild(specs);
+    while (Advance()) continue;
+    ExpectTheDefinitionsEntries(job);
+    EXPECT_GT(PackedRows() - before, specs.size() * kDocuments * 2 / 3) << specs[0].name;
+    db_->Change(catalog::AbortJob{job});
+  }
 }
 
 TEST_F(ColumnsTest, AFieldWhoseValuesStopRepeatingIsNoLongerPacked) {
