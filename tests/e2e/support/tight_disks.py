@@ -1,8 +1,8 @@
 """Members whose disks seem to be short of room."""
 
 import os
-import time
 
+from harness import wait_until
 from replica_tools import preload
 
 BELOW_THE_LINE_FOR_JOBS = 180 << 20  # Enough for writes, and for release 0.6.1 to migrate in place.
@@ -34,7 +34,14 @@ def give_room(member, room):
 
 
 def leave_room_for_jobs(member, room):
-    """The member notices only after a moment that it must give back its old log and spare files."""
-    for _ in range(3):
-        give_room(member, room - room_for_jobs(member))
-        time.sleep(0.4)
+    """A tight disk has the member flush, compact and give back old files, which moves the line."""
+    steady = 0
+
+    def settled():
+        nonlocal steady
+        missing = room - room_for_jobs(member)
+        give_room(member, missing)
+        steady = steady + 1 if abs(missing) < room // 10 else 0
+        return steady == 6
+
+    wait_until(settled, f"steady room on {member}", interval=0.3)
