@@ -114,23 +114,32 @@ void LoadAfresh(Client& client, SharedState& shared, const LoadOptions& options,
   for (uint64_t id = 1; id <= documents; ++id) shared.AddExisting({static_cast<InvoiceId>(id), 1});
 }
 
+// A cursor dies with its member, so the whole scan is repeated.
+void Scan(Client& client, const SharedState& shared, const LoadOptions& options, bson::View command,
+          const Client::Visit& visit) {
+  client.Retry([&] {
+    if (options.read_from.empty()) return client.ForEach(shared.ns.database, command, visit);
+    client.ForEachOn(options.read_from, shared.ns.database, command, visit);
+  });
+}
+
 // By id. Only integers are in the order of the invoices, so other ids take one reader.
-std::vector<Revision> ReadInOneScan(Client& client, const SharedState& shared) {
+std::vector<Revision> ReadInOneScan(Client& client, const SharedState& shared,
+                                    const LoadOptions& options) {
   bson::Builder find = Command("find", shared.ns.collection);
   find.Open("projection").Add("rev", 1).Add("number", 1).Close();
-  const bson::Document command = find.Finish();
   std::vector<Revision> revisions;
-  client.Retry([&] {
-    client.ForEach(shared.ns.database, command, [&](bson::View row) {
-      const size_t id = Invoices::IdOf(row);
-      revisions.resize(std::max(revisions.size(), id + 1));
-      revisions[id] = static_cast<Revision>(bson::ToInteger(bson::Field(row, "rev")));
-    });
+  Scan(client, shared, options, find.Finish(), [&](bson::View row) {
+    const size_t id = Invoices::IdOf(row);
+    revisions.resize(std::max(revisions.size(), id + 1));
+    revisions[id] = static_cast<Revision>(bson::ToInteger(bson::Field(row, "rev")));
   });
   return revisions;
 }
 
-std::vector<Revision> ReadInSlices(Client& client, const SharedState& shared, int threads) {
+std::vector<Revision> ReadInSlices(Client& client, const SharedState& shared,
+                                   const LoadOptions& options) {
+  const int threads = options.threads;
   const bson::Document last = LastDocument(client, shared, shared.ns.collection);
   std::vector<Revision> revisions(
       static_cast<InvoiceId>(bson::ExactInteger(last["_id"]).value_or(0)) + 1UL);
@@ -139,22 +148,20 @@ std::vector<Revision> ReadInSlices(Client& client, const SharedState& shared, in
     bson::Builder find = Command("find", shared.ns.collection);
     find.Open("filter").Open("_id").Add("$gte", bound(slice)).Add("$lt", bound(slice + 1));
     find.Close().Close().Open("projection").Add("rev", 1).Close();
-    const bson::Document command = find.Finish();
-    reader.Retry([&] {  // A cursor dies with its member.
-      reader.ForEach(shared.ns.database, command, [&](bson::View row) {
-        revisions.at(bson::ToInteger(bson::Field(row, "_id"))) =
-            static_cast<Revision>(bson::ToInteger(bson::Field(row, "rev")));
-      });
+    Scan(reader, shared, options, find.Finish(), [&](bson::View row) {
+      revisions.at(bson::ToInteger(bson::Field(row, "_id"))) =
+          static_cast<Revision>(bson::ToInteger(bson::Field(row, "rev")));
     });
   });
   return revisions;
 }
 
-// Earlier traffic is taken on trust: the ledger starts from the leader's revisions.
-void ReadBack(Client& client, SharedState& shared, int threads) {
+// Earlier traffic is taken on trust: the ledger starts from one member's revisions.
+void ReadBack(Client& client, SharedState& shared, const LoadOptions& options) {
+  if (!options.read_from.empty()) CatchUp(client, shared.ns, options.read_from);
   const std::vector<Revision> revisions = shared.invoices.dataset().ids == Ids::kInteger
-                                              ? ReadInSlices(client, shared, threads)
-                                              : ReadInOneScan(client, shared);
+                                              ? ReadInSlices(client, shared, options)
+                                              : ReadInOneScan(client, shared, options);
   for (size_t id = 1; id < revisions.size(); ++id) {
     if (revisions[id] != kAbsent) shared.AddExisting({static_cast<InvoiceId>(id), revisions[id]});
   }
@@ -206,8 +213,8 @@ bool Prepare(Client& client, SharedState& shared, const LoadOptions& options,
   if (!reuses && shared.firms.share() < 1) {
     Fail(Code::kInvalidOptions, "several generators must reuse data that one of them has loaded");
   }
-  reuses ? ReadBack(client, shared, options.threads)
-         : LoadAfresh(client, shared, options, progress);
+  if (!reuses) LoadAfresh(client, shared, options, progress);
+  if (reuses && options.reads_back) ReadBack(client, shared, options);
   for (const client::Server& server : client.topology()->Settled().Members()) {
     // One that has failed is not waited for: reads carry a cluster time that it must reach.
     client.Retry([&] {

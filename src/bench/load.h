@@ -14,6 +14,8 @@ struct LoadOptions {
   bool reuse = false;  // Keep the data of earlier runs, with the changes that their traffic made.
   int threads = 8;
   int format = 1;
+  bool reads_back = true;  // Only traffic needs to know what is reused.
+  std::string read_from;   // The member that says so, if not the leader.
 };
 
 // Called with the number of documents stored so far, by one thread at a time.

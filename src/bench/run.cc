@@ -161,6 +161,11 @@ std::optional<Seconds> SetUp(Client& client, SharedState& shared, const LoadOpti
 
 bson::Document Run(Client& client, const Options& options, const Hooks& hooks) {
   RequireSupport(options, client.IsUnderway());
+  if (const std::string& member = options.traffic.read_from;
+      !member.empty() && std::ranges::count(client.topology()->Settled().servers, member,
+                                            &client::Server::address) == 0) {
+    Fail(Code::kInvalidOptions, "{} is not a member of the set", member);
+  }
   SharedState shared(options.ns, options.dataset, options.part);
   Results results{.load = SetUp(client, shared, options.load, hooks)};
   const bool first = options.part.index == 0;

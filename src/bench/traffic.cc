@@ -318,11 +318,6 @@ class Traffic::Worker {
 Traffic::Traffic(client::Client& client, SharedState& shared, const TrafficOptions& options,
                  std::chrono::sys_seconds start_at)
     : topology_(client.topology()), rate_(options.rate) {
-  if (!options.read_from.empty() &&
-      std::ranges::count(topology_->Current().servers, options.read_from,
-                         &client::Server::address) == 0) {
-    Fail(Code::kInvalidOptions, "{} is not a member of the set", options.read_from);
-  }
   for (int i = 0; i < options.threads; ++i) {
     workers_.push_back(std::make_unique<Worker>(*this, shared, options, client.clock(), i));
   }

@@ -68,6 +68,8 @@ class Bench : public SetOptions {
         options_.part.count > options_.dataset.firms) {
       throw CLI::ValidationError("--part must be below --parts, which must not exceed --firms");
     }
+    options_.load.reads_back = !load_only_;
+    options_.load.read_from = options_.traffic.read_from;
     client::Client client(Uri());
     ProgressDisplay display;
     const bench::Hooks hooks = ProgressOn(display, options_.dataset);
