@@ -129,6 +129,14 @@ bool Samples(const Query& query, const Goal& goal) {
          IsWorthSampling(*goal.collection, query.sample);
 }
 
+// As a list of all _ids in their order does. A collection scan gives that order too, from columns.
+bool ListsFewFieldsAsStored(const Candidate& candidate, const Goal& goal) {
+  return candidate.disjunction == nullptr && candidate.table.kind() == Table::Kind::kDocuments &&
+         goal.conjuncts.empty() && candidate.bounds.empty() && candidate.distinct_fields == 0 &&
+         candidate.direction == store::Direction::kForward && !Sorts(candidate, goal) &&
+         ReadsFewFields(goal);
+}
+
 bool NarrowsAny(const Candidate& candidate, std::span<const std::string> paths) {
   return std::ranges::any_of(ScansOf(candidate), [&](const Candidate& scan) {
     const auto narrowed = scan.table.fields().first(scan.narrowed_fields);
@@ -237,11 +245,16 @@ void Execution::Start(Operation& op) {
 
 void Execution::OpenWinner() {
   const Candidate& winner = candidates_[winner_];
-  const bool whole = IsCollectionScan(winner);
+  const bool whole =
+      IsCollectionScan(winner) || (ListsFewFieldsAsStored(winner, goal_) && query_.skip == 0);
   if (Samples(query_, goal_)) {
     return void(source_ = OpenSample(query_.sample, shared_));
   }
-  if (whole || Sorts(winner, goal_)) NoteFieldsRead(winner);
+  if (IsCollectionScan(winner) || Sorts(winner, goal_)) {
+    NoteFieldsRead(winner);
+  } else if (whole) {
+    shared_.fields = *query_.fields;
+  }
   // Reading ahead copies its results, so it pays only if they are less than what is read.
   const bool reduces = !goal_.conjuncts.empty() || !shared_.fields.whole_document;
   if (!Sorts(winner, goal_)) shared_.wanted = wanted();

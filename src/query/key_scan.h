@@ -13,6 +13,9 @@
 
 namespace underway::query {
 
+// A tick is the time of a document, in which this many keys are counted.
+inline constexpr int64_t kKeysPerTick = 8;
+
 // Whether each field of `key` is within its bounds, which are in ascending keys.
 bool IsWithin(const Table& table, const FieldBounds& bounds, std::string_view key);
 
@@ -41,7 +44,7 @@ class KeyScan {
   bool ended() const { return !cursor_; }
   // Makes Next pass over all entries that share their first `count` fields with this one.
   void SkipFields(size_t count);
-  // Makes Next go on from the first entry at or after `key`, which is ahead. Forward only.
+  // Makes Next go on where Cursor::Seek of `key` does, which is ahead.
   void SkipTo(std::string key) { target_ = std::move(key); }
   // The same for an entry that is there, in either direction.
   void SkipToEntry(std::string_view key);

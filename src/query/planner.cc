@@ -21,6 +21,7 @@ using filter::Node;
 
 // Of a long $all. Each takes a cursor in the race.
 constexpr size_t kMaxRivalConjuncts = 16 * kMaxConjuncts;
+constexpr size_t kMostCombinationsPerBranch = 8;
 constexpr size_t kMaxUnionBranches = 10'000;
 constexpr size_t kMaxMergedBranches = 16;  // Each holds a document.
 
@@ -58,6 +59,14 @@ bool NarrowsEveryFieldOf(const Candidate& better, const Candidate& other) {
   });
 }
 
+// A $or of compound keys bounds each field by a list, and the scan then visits every combination.
+bool Multiplies(const Candidate& scan, const Candidate& branches) {
+  double combinations = 1;
+  for (const Intervals& set : scan.bounds) combinations *= static_cast<double>(set.size());
+  return branches.disjunction != nullptr && !scan.exact &&
+         combinations >= static_cast<double>(kMostCombinationsPerBranch * branches.branches.size());
+}
+
 // Given that `better` has the greater merit.
 bool Dominates(const Candidate& better, const Candidate& other) {
   // One scan's bounds take in every combination of those of the branches.
@@ -68,7 +77,7 @@ bool Dominates(const Candidate& better, const Candidate& other) {
                                            (other.covers_output && !better.covers_output));
   return IsAtMostOne(better) ||
          ((other.narrows_scan & ~better.narrows_scan) == 0 && (better.ordered || !other.ordered) &&
-          !reads_less && NarrowsEveryFieldOf(better, other));
+          !reads_less && !Multiplies(better, other) && NarrowsEveryFieldOf(better, other));
 }
 
 // No shape tells how few entries a candidate has, so one goes only if another is as good for sure.

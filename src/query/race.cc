@@ -29,8 +29,6 @@ constexpr int64_t kSkipCost = 16;     // Of passing over keys outside the bounds
 constexpr int64_t kStepBackCost = 6;  // Beyond that of a step forward.
 constexpr int64_t kStepsPerSkip = 4;
 constexpr int64_t kMostEntryCost = kSkipCost + kStepsPerSkip * kStepBackCost;
-// A tick is the time of a document, in which this many keys are counted.
-constexpr int64_t kKeysPerTick = 8;
 // A counter then estimates the rest from its size on disk.
 constexpr int64_t kMaxCountedKeys = 50'000;
 // A trial ends once it has this much to keep.

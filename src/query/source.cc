@@ -14,10 +14,10 @@
 #include "index/hint.h"
 #include "query/id_read_ahead.h"
 #include "query/key_scan.h"
+#include "query/pass_documents.h"
 #include "query/union_source.h"
 #include "query/unique_source.h"
 #include "query/usage.h"
-#include "store/documents/document_scan.h"
 
 namespace underway::query {
 namespace {
@@ -31,7 +31,6 @@ constexpr size_t kParkedScanBytes = 1 << 10;
 constexpr int64_t kStepsBeforeTurning = 4;
 // Reading this much costs about as much as opening the column files.
 constexpr size_t kBytesBeforeKeysAlone = 512 << 10;
-constexpr int64_t kKeysPerTick = 8;  // A tick is the time of a document.
 
 // A list of _id values. Looking one up is cheaper than seeking to it.
 class IdSource : public Source {
@@ -215,38 +214,30 @@ class ScanSource : public Source {
     last.cursor().key() == key ? SkipValue() : scans_.current().SkipToEntry(last.cursor().key());
   }
 
-  // Documents are stored with their keys. So once passing has read many, it reads the keys alone,
-  // from column files.
+  // Documents are stored with their keys. So once it has read many, it goes on by the keys alone.
   int64_t PassOver(int64_t most, Operation& op) override {
-    const bool by_keys = candidate_.table.kind() == Table::Kind::kDocuments && candidate_.exact &&
-                         candidate_.direction == store::Direction::kForward &&
-                         candidate_.merged_fields == 0;
-    std::optional<store::KeyRange> range =
-        by_keys ? TightRange(candidate_.table, candidate_.bounds) : std::nullopt;
-    int64_t passed = 0;
-    if (!range) {
-      const bool reads_nothing =
-          candidate_.exact && candidate_.table.kind() != Table::Kind::kDocuments && !may_repeat_;
-      while (passed < most && Advance(op)) {
-        if (++passed % kKeysPerTick == 0 && reads_nothing) op.Tick(1 - kKeysPerTick);
-      }
-      return passed;
+    const bool in_documents = candidate_.table.kind() == Table::Kind::kDocuments;
+    const bool reads_nothing = candidate_.exact && !in_documents && !may_repeat_;
+    std::optional<store::KeyRange> range;
+    if (in_documents && candidate_.exact && candidate_.merged_fields == 0) {
+      range = TightRange(candidate_.table, candidate_.bounds);
     }
-    for (size_t bytes = 0; bytes < kBytesBeforeKeysAlone || most - passed < passed; ++passed) {
+    int64_t passed = 0;
+    for (size_t bytes = 0; !range || bytes < kBytesBeforeKeysAlone || most - passed < passed;) {
       if (passed == most || !Advance(op)) return passed;
       bytes += cursor().value().size();
+      if (++passed % kKeysPerTick == 0 && reads_nothing) op.Tick(1 - kKeysPerTick);
     }
-    op.RequirePool();
-    range->begin = std::string(cursor().key()) + '\0';
-    const store::DocumentSource keys(*shared_.collection, column::Paths({}));
-    store::DocumentScan scan(keys, *range);
-    for (; scan.Valid() && passed < most; scan.Next()) {
-      ++shared_.stats.keys_examined;
-      if (++passed % kKeysPerTick == 0) op.Tick();
+    if (candidate_.direction == store::Direction::kForward) {
+      range->begin = std::string(cursor().key()) + '\0';
+    } else {
+      range->end = cursor().key();
     }
-    ended_ = !scan.Valid();
-    if (!ended_) scans_.current().SkipTo(std::string(scan.key()));
-    return passed;
+    Passed rest = PassDocuments(*shared_.collection, std::move(*range), candidate_.direction,
+                                most - passed, shared_.stats, op);
+    ended_ = !rest.edge;
+    if (rest.edge) scans_.current().SkipTo(std::move(*rest.edge));
+    return passed + rest.count;
   }
 
   size_t Park() override { return scans_.Park() + seen_bytes_.bytes(); }

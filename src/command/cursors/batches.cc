@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/on_ticks.h"
+#include "base/pages.h"
 #include "command/counters.h"
 #include "command/cursors/change_streams.h"
 #include "command/outcomes.h"
@@ -20,6 +21,9 @@ constexpr int64_t kDefaultFirstBatch = 101;
 constexpr int64_t kUnlimited = std::numeric_limits<int64_t>::max();
 // While the buffers of all connections are over their budget, batches shrink to this.
 constexpr size_t kLeanBatchBytes = 16 << 10;
+// Of a getMore without a batchSize. A larger reply would grow into fresh pages, whose first use
+// takes longer than reading the documents.
+constexpr size_t kUsualBatchBytes = kLargeBlockBytes / 2 - (64 << 10);
 // Copying this much takes about as long as examining a document.
 constexpr size_t kBytesPerTick = 8 << 10;
 
@@ -54,6 +58,8 @@ enum class Fill { kAll, kMore, kNoRoom };
 // A getMore holds even its first document over if that lacks room.
 Fill FillBatch(Call& call, Cursor& cursor, int64_t count, bool may_shrink, bool is_first = true) {
   bson::Builder& reply = call.reply();
+  const size_t most_bytes =
+      count == kUnlimited && !is_first ? kUsualBatchBytes : bson::kMaxDocumentBytes;
   const std::optional<bson::Document> held = std::exchange(cursor.held_over, std::nullopt);
   for (int64_t added = 0; added < count; ++added) {
     if (!runtime::Turn::TryHolding(reply.size())) {
@@ -65,7 +71,7 @@ Fill FillBatch(Call& call, Cursor& cursor, int64_t count, bool may_shrink, bool 
     const size_t size = reply.size() + document->bytes().size();
     const bool lean = LacksRoom(call, size);
     if (lean && is_first && (added == 0 || !may_shrink)) throw wire::NoRoomError();
-    if (lean || (added > 0 && size > bson::kMaxDocumentBytes)) {
+    if (lean || (added > 0 && size > most_bytes)) {
       cursor.held_over.emplace(*document);
       return added == 0 ? Fill::kNoRoom : Fill::kMore;
     }

@@ -17,10 +17,16 @@ constexpr auto kNoteInterval = 10ms;  // Keeps the cache line shared.
 // The weight in flight, or being evaluated.
 constexpr size_t kLeastWindow = 2 * Pacer::kShortEntry;
 constexpr size_t kGreatestWindow = 8 << 20;
-// Members far apart get the window that this rate needs. It goes by the quickest round, and only
-// an entry that was alone can lengthen that. So a slow disk or link is never given more.
+// Members far apart get at least the window that this rate needs. It goes by the quickest round,
+// and only an entry that was alone can lengthen that. So a slow disk or link is never given more.
 constexpr size_t kWeightPerMicrosecond = 32;
 constexpr size_t kRoundsKept = 16;
+constexpr int64_t kRoundsPerTrial = 8;
+
+// Three times the part of a round that small requests take too. The rest is applying the entry.
+Clock::duration AllowedQueue(Clock::duration round) {
+  return std::max<Clock::duration>(500us, 3 * (round - 1ms));
+}
 
 metrics::Counter window_waits("underway_large_write_waits_total",
                               "Times that a large write waited for room in the log.");
@@ -39,13 +45,18 @@ bool SmallRequests::Recent() const {
 size_t Window::Size(bool yields) const {
   if (!yields) return kGreatestWindow;
   const Clock::duration quickest = rounds_.empty() ? 0s : std::ranges::min(rounds_);
-  return std::clamp<size_t>(quickest / 1us * kWeightPerMicrosecond, kLeastWindow, kGreatestWindow);
+  const size_t for_links = quickest / 1us * kWeightPerMicrosecond;
+  return std::clamp(std::max(for_links, grown_), kLeastWindow, kGreatestWindow);
 }
 
 bool Window::TryGrant(Clock::time_point now, bool yields) {
   while (!grants_.empty() && grants_.front() + kGrantLasts <= now) grants_.pop_front();
   const size_t granted = yields ? grants_.size() * Pacer::kShortEntry : 0;
-  if (in_flight_ + granted >= Size(yields)) return false;
+  yields_ = yields;
+  if (in_flight_ + granted >= Size(yields)) {
+    trial_.filled |= yields;
+    return false;
+  }
   if (yields) grants_.push_back(now);
   return true;
 }
@@ -54,15 +65,37 @@ Window::Entry Window::Log(Clock::time_point now, size_t weight, bool granted) {
   if (granted && !grants_.empty()) grants_.pop_front();
   const bool alone = in_flight_ == 0;
   in_flight_ += weight;
-  return {weight, now, alone && weight < 2 * Pacer::kShortEntry};
+  return {weight, now, alone && weight < 2 * Pacer::kShortEntry, yields_};
 }
 
 void Window::OnApplied(Clock::time_point now, const Entry& entry) {
   in_flight_ -= entry.weight;
   const Clock::duration round = now - entry.logged;
-  if (!entry.alone && !rounds_.empty() && round >= std::ranges::min(rounds_)) return;
-  rounds_.push_back(round);
-  if (rounds_.size() > kRoundsKept) rounds_.pop_front();
+  if (entry.alone || rounds_.empty() || round < std::ranges::min(rounds_)) {
+    rounds_.push_back(round);
+    if (rounds_.size() > kRoundsKept) rounds_.pop_front();
+  }
+  if (!entry.yielded || entry.logged < trial_.began) return;  // It tells of another size.
+  trial_.sum += round;
+  // A trial takes a whole window, since the first of its entries meet no queue.
+  const auto entries = static_cast<int64_t>(Size(true) / Pacer::kShortEntry);
+  if (++trial_.rounds >= std::max(kRoundsPerTrial, entries)) Judge(now);
+}
+
+void Window::Judge(Clock::time_point now) {
+  const Trial trial = std::exchange(trial_, {.began = now});
+  // By the quickest round, uneven links and disks would pass for a queue.
+  std::vector<Clock::duration> rounds(rounds_.begin(), rounds_.end());
+  const auto usual = rounds.begin() + std::ssize(rounds) / 2;
+  std::ranges::nth_element(rounds, usual);
+  const Clock::duration queue = trial.sum / trial.rounds - *usual;
+  const Clock::duration allowed = AllowedQueue(std::ranges::min(rounds_));
+  const size_t size = Size(true);
+  if (queue > allowed) {
+    grown_ = queue > 2 * allowed ? size / 2 : size - size / 8;
+  } else if (trial.filled) {
+    grown_ = queue < allowed / 4 ? 2 * size : size + size / 8;
+  }
 }
 
 // While any waits, an entry is in flight or an alarm is set, and either calls this again.

@@ -44,6 +44,10 @@ class SmallRequests {
 
 // The weight that large writes have in flight, and whether there is room for more.
 //
+// A *round* lasts from logging an entry until it is applied. That of an entry which is alone tells
+// what the links and disks take, and what others take beyond it is the queue that small requests
+// stand in too. The window grows while that queue is short, and shrinks when it is not.
+//
 // Invariant: a grant counts as an entry until that is logged, or for a few milliseconds. So one
 // that is slow to evaluate, or never logs, holds up nobody. No clock; not thread-safe.
 class Window {
@@ -54,6 +58,7 @@ class Window {
     size_t weight = 0;
     Clock::time_point logged;
     bool alone = false;  // No other was in flight then.
+    bool yielded = false;
   };
 
   // `yields` is whether small requests are about.
@@ -66,9 +71,21 @@ class Window {
   bool has_grants() const { return !grants_.empty(); }
 
  private:
+  // The rounds since the size was last judged.
+  struct Trial {
+    Clock::time_point began;
+    Clock::duration sum{};
+    int64_t rounds = 0;
+    bool filled = false;  // The window has held an entry back.
+  };
+
   size_t Size(bool yields) const;
+  void Judge(Clock::time_point now);
 
   size_t in_flight_ = 0;
+  size_t grown_ = 0;
+  bool yields_ = false;  // At the last request for a grant.
+  Trial trial_;
   std::deque<Clock::time_point> grants_;
   std::deque<Clock::duration>
       rounds_;  // From logging to applying: the last that tell of the links.

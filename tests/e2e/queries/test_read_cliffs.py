@@ -80,20 +80,35 @@ def test_the_last_of_each_group_skips_as_the_first_does(db, key, sign):
 
 
 @pytest.mark.parametrize("form", [{}, {"storageFormat": 2, "clusterBy": "firm"}])
-def test_a_deep_page_or_a_count_reads_few_of_the_documents_that_it_passes(db, form):
+def test_a_deep_page_or_a_count_reads_few_of_the_documents_that_it_passes(make_set, form):
+    members = make_set(1)
+    db = members.client.shop
     db.command("create", "c", **form)
-    db.c.insert_many({"_id": i, "firm": 1, "scan": bytes(8000)} for i in range(3000))
+    noise = random.Random(1).randbytes
+    db.c.insert_many({"_id": i, "firm": 1, "scan": noise(4000)} for i in range(6000))
+    members.leader().restart()  # They are then in tables, and the deletes in memory.
+    members.leader()
     db.c.delete_many({"_id": {"$mod": [10, 3]}})
-    ids = [i for i in range(3000) if i % 10 != 3]
-    for where in {}, {"_id": {"$gte": 100, "$lt": 2900}}, *([{"firm": 1}] if form else []):
-        wanted = [i for i in ids if 100 <= i < 2900 or "_id" not in where]
+    ids = [i for i in range(6000) if i % 10 != 3]
+    assert [each["_id"] for each in db.c.find({}, {"_id": 1}).sort("_id")] == ids
+    for where in {}, {"_id": {"$gte": 100, "$lt": 5900}}, *([{"firm": 1}] if form else []):
+        wanted = [i for i in ids if 100 <= i < 5900 or "_id" not in where]
         assert db.c.count_documents(where) == len(wanted)
         assert db.c.count_documents(where, skip=5, limit=1000) == 1000
-        for skip in 1, 66, 200, len(wanted) - 5, len(wanted), 5000:
-            page = db.c.find(where, {"_id": 1}).sort("_id").skip(skip).limit(20)
-            assert [each["_id"] for each in page] == wanted[skip : skip + 20]
-        deep = {"find": "c", "filter": where, "sort": {"_id": 1}, "skip": 2000, "limit": 20}
-        assert examined(db, deep)[1] < 200
+        for sign in 1, -1:
+            for skip in 1, 131, *range(260, 5000, 97), *range(len(wanted) - 2, len(wanted) + 2):
+                page = db.c.find(where, {"_id": 1}).sort("_id", sign).skip(skip).limit(3)
+                assert [each["_id"] for each in page] == wanted[::sign][skip : skip + 3]
+            deep = {"find": "c", "filter": where, "sort": {"_id": sign}, "skip": 4000, "limit": 20}
+            assert examined(db, deep)[1] < 200
+
+
+def test_a_long_or_of_compound_keys_seeks_to_each(db):
+    db.c.insert_many({"firm": i % 100, "number": i // 100} for i in range(10_000))
+    db.c.create_index(["firm", "number"])
+    where = {"$or": [{"firm": firm, "number": firm * 37 % 100} for firm in range(100)]}
+    assert db.c.count_documents(where) == 100
+    assert sum(examined(db, {"find": "c", "filter": where})) < 300
 
 
 @pytest.mark.parametrize("direction", [1, -1])

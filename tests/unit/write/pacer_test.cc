@@ -10,32 +10,66 @@ using namespace std::chrono_literals;
 
 constexpr size_t kEntry = Pacer::kShortEntry;
 
-// Importers that never pause, and members that apply one entry at a time. Returns the most entries
-// that were in flight at once, after it had learnt the links.
-size_t MostInFlight(Clock::duration round_trip, Clock::duration to_apply) {
-  Window window;
+struct Import {
+  size_t most_in_flight = 0;
+  Clock::duration longest_round{};
+  double busy = 0;  // The share of the time in which the members applied.
+};
+
+// Importers that never pause, and members that apply one entry at a time. It tells of the second
+// half, when the window has learnt the links.
+Import Simulate(Window& window, Clock::duration round_trip, Clock::duration to_apply) {
+  constexpr int kHalf = 5000;
+  static Clock::time_point now;
   std::deque<std::pair<Clock::time_point, Window::Entry>> in_flight;
-  Clock::time_point now, busy_until;
-  size_t most = 0;
-  for (int i = 0; i < 10'000; ++i) {
+  Clock::time_point busy_until, half;
+  Import import;
+  for (int i = 0; i < 2 * kHalf; ++i) {
+    if (i == kHalf) {
+      import = {};
+      half = now;
+    }
     while (window.TryGrant(now, true)) {
       busy_until = std::max(busy_until, now + round_trip) + to_apply;
       in_flight.emplace_back(busy_until, window.Log(now, kEntry, true));
     }
-    most = std::max(most, in_flight.size());
-    now = in_flight.front().first;
-    window.OnApplied(now, in_flight.front().second);
+    const auto [applied, entry] = in_flight.front();
+    import.most_in_flight = std::max(import.most_in_flight, in_flight.size());
+    import.longest_round = std::max(import.longest_round, applied - entry.logged);
+    window.OnApplied(now = applied, entry);
     in_flight.pop_front();
   }
-  return most;
+  import.busy = std::chrono::duration<double>(kHalf * to_apply) / (now - half);
+  for (const auto& [applied, entry] : in_flight) window.OnApplied(now = applied, entry);
+  return import;
+}
+
+Import Simulate(Clock::duration round_trip, Clock::duration to_apply) {
+  Window window;
+  return Simulate(window, round_trip, to_apply);
 }
 
 TEST(Window, ItsOwnQueueNeverWidensIt) {
-  EXPECT_EQ(MostInFlight(100us, 1ms), 2);
-  EXPECT_LE(MostInFlight(100us, 10ms), 5);
+  EXPECT_EQ(Simulate(100us, 1ms).most_in_flight, 2);
+  EXPECT_LE(Simulate(100us, 10ms).most_in_flight, 5);
 }
 
-TEST(Window, MembersFarApartGetAWiderOne) { EXPECT_GE(MostInFlight(40ms, 500us), 20); }
+TEST(Window, MembersFarApartAreKeptBusyWithAShortQueue) {
+  for (const auto round_trip : {1ms, 3ms, 10ms, 40ms}) {
+    for (const auto to_apply : {400us, 1000us}) {
+      const Import import = Simulate(round_trip, to_apply);
+      EXPECT_GT(import.busy, 0.9) << round_trip.count();
+      EXPECT_LT(import.longest_round, 5 * (round_trip + to_apply)) << round_trip.count();
+    }
+  }
+  EXPECT_GT(Simulate(3ms, 100us).busy, 0.9);
+}
+
+TEST(Window, ItShrinksWhenEntriesComeToCostMore) {
+  Window window;
+  Simulate(window, 3ms, 100us);
+  EXPECT_LT(Simulate(window, 3ms, 2ms).longest_round, 25ms);
+}
 
 TEST(Window, AGrantThatIsNotUsedLapses) {
   Window window;
