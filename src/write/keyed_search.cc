@@ -10,6 +10,7 @@
 #include "query/bounds.h"
 #include "query/find.h"
 #include "query/usage.h"
+#include "store/indexes/unique_keys.h"
 #include "write/statements/pacer.h"
 
 namespace underway::write {
@@ -81,9 +82,7 @@ std::optional<Claim> UniqueKeyOf(const Action& action, const Draft& draft) {
   if (!draft.basis().rules || !NamesItsMatches(action)) return std::nullopt;
   for (const Rule& rule : draft.basis().rules->all()) {
     const catalog::Index& index = *rule.index;
-    if (!index.spec.unique || index.spec.hidden || index.state != catalog::IndexState::kCommitted) {
-      continue;
-    }
+    if (!store::HoldsNoDuplicates(index) || index.spec.hidden) continue;
     std::optional<std::string> key = KeyIn(rule.generator, action.filter());
     if (!key || !draft.HasComplete(index)) continue;
     query::CountIndexUse(index);

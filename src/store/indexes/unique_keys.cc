@@ -45,10 +45,14 @@ std::optional<std::string> LikelyHolder(const Snapshot& snapshot, const IndexVie
   return cursor.Valid() ? std::optional<std::string>(cursor.doc_key()) : std::nullopt;
 }
 
+// Release 0.6.0 could let duplicates into one that is both collated and partial.
+bool HoldsNoDuplicates(const catalog::Index& index) {
+  return index.spec.unique && index.state == catalog::IndexState::kCommitted &&
+         !(index.spec.collator != nullptr && index.spec.partial_filter);
+}
+
 bool CanFindByUniqueKey(const CollectionView& collection, const IndexView& index) {
-  return index.definition->spec.unique &&
-         index.definition->state == catalog::IndexState::kCommitted &&
-         collection.snapshot().branch_bytes() == 0;
+  return HoldsNoDuplicates(*index.definition) && collection.snapshot().branch_bytes() == 0;
 }
 
 // The document itself tells whether the likely entry is live. If it does not, every table is asked.

@@ -16,7 +16,9 @@ bool MayHoldKey(const Snapshot& snapshot, const IndexView& index, std::string_vi
 std::optional<std::string> LikelyHolder(const Snapshot& snapshot, const IndexView& index,
                                         std::string_view index_key);
 
-// Whether the index has at most one entry for each key. A branch may not, within a statement.
+// Whether the index has at most one entry for each key.
+bool HoldsNoDuplicates(const catalog::Index& index);
+// The same for one snapshot. A branch may have more, within a statement.
 bool CanFindByUniqueKey(const CollectionView& collection, const IndexView& index);
 // If so: fetches the document that has this key, if any, and gives its document key.
 bool FindByUniqueKey(const CollectionView& collection, const IndexView& index,

@@ -5,7 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
 import pytest
-from harness import wait_until
+from driver_tools import ready_indexes
+from harness import BINARY, wait_until
 from metered import Metered
 from pymongo import DeleteMany, DeleteOne, UpdateMany, UpdateOne
 from pymongo.errors import BulkWriteError
@@ -138,3 +139,22 @@ def test_a_backlog_expires_in_few_round_trips(make_set):
     wait_until(lambda: member["expired_documents_total"] == 60_000)
     assert member["clock_rounds_total"] - before < 100
     assert sessions.count_documents({}) == 0
+
+
+def test_duplicates_that_an_earlier_release_let_in_are_all_found(make_set, release_0_6_0):
+    members = make_set(1, start=False)
+    (member,) = members.members
+    member.binary = release_0_6_0
+    notes = members.start().client.shop.notes
+    arabic = str.maketrans("0123456789", "".join(chr(0x660 + digit) for digit in range(10)))
+    numeric = {"locale": "ar", "numericOrdering": True}
+    large = {"s": {"$gt": "15".translate(arabic)}}
+    notes.create_index("u", unique=True, partialFilterExpression=large, collation=numeric)
+    notes.insert_many({"s": number.translate(arabic), "u": 1} for number in ("99", "105"))
+    member.stop()
+    member.binary = BINARY
+    notes = members.start().new_client().shop.notes
+    wait_until(lambda: ready_indexes(notes), "the rebuild")
+    where = {"u": 1} | large
+    assert len(list(notes.find(where, collation=numeric))) == 2
+    assert notes.update_many(where, {"$set": {"x": 1}}, collation=numeric).matched_count == 2
