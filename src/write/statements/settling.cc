@@ -14,6 +14,7 @@ constexpr std::string_view kNote = "settling";
 // A layer of fewer keys settles in a step of a few milliseconds.
 constexpr size_t kManyKeys = 4096;
 constexpr size_t kManyDocuments = kManyKeys / 64;  // Each may have a key in every index.
+constexpr uint64_t kSliceBytes = 256 << 10;
 constexpr auto kNoteInterval = 20ms;
 constexpr auto kNoteLasts = 3 * kNoteInterval;
 constexpr auto kLeastPatience = 1s;
@@ -62,6 +63,11 @@ void Settling::Await(Term term, const Operation& operation) {
   const Clock::time_point began = Clock::now();
   const Position commit = last_commit_.exchange(0);
   wait_while([&] { return replica.applied() < commit && !replica.RefusalToGrow(); }, 1min);
+  // The store pauses between slices for the sake of small requests. Without any, this need not.
+  while (SettlesHere() && !services_.small_requests.Recent()) {
+    operation.Check();
+    services_.store.Settle(kSliceBytes);
+  }
   wait_while([this] { return SettlesHere(); }, 1min);
   wait_while([this] { return Clock::now() < heard_at_.load() + kNoteLasts; },
              Clock::now() - began + kLeastPatience);

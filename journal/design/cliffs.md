@@ -1,0 +1,54 @@
+# Requests just beside the tuned ones
+
+A model-run study of 0.6.1, and ten tests in the shapes of public reports, found ordinary requests that cost ten to a thousand times their neighbours. Nine of the ten failed
+before these changes, and all pass. Figures are processor time on two cores of a busy machine, from single runs, so ignore differences under a third.
+
+## Writes by a key
+
+| A batch of 500 upserts, µs each | Before | After |
+|---|--:|--:|
+| By `_id` | 12 to 14 | 14 to 17 |
+| By a unique key | 204 to 279 | 24 to 28 |
+
+Each statement had a selection, a thread that followed the log, and a log entry.
+
+- A **unique key** has one holder, and whoever takes it later claims its slot. So reading that slot excludes phantoms, and the statement is one by `_id`. It is not so for
+  two fields under one array, which may match in different elements, nor for [one kind of old index](../bugs/kb2020-one-of-two-holders.md).
+- A **secondary key** has no slot. Testing each statement on every changed document is quadratic, so `KeyedSearch` hashes both by their values at the equalities' paths.
+  Having every write publish slots for all its indexes was rejected, since all writes would pay.
+- Any other statement starts its follower only after a millisecond.
+- **Expiry** waited for a round of the clocks and then for a commit, for each 500 documents. Batches of 2,000 now overlap with the next round.
+
+## Plans
+
+- The limits of six candidates and eight rivals are gone. A candidate goes only if another dominates it, so a race costs more where many are incomparable.
+- **No cache may choose a query's order**, since that must not depend on a member's history. So only the second race has a memory: its last winner runs alone first, for
+  twice its usual cost. In the race for the order, counters now wait until the trials have cost as much as opening them.
+- A `$or` of compound keys bounded each field by a list, and that scan dominated the union though it visits every combination.
+- **`$last`** is not a reversed sort with `$first`: ties and arrays would differ. A second cursor finds the last match of a long run from its other end.
+- **Skips and counts** over the documents' own table go on by column files after 512 KiB. Columns are read only forward, so a backward skip counts part by part.
+- **`$in` on a unique key** asks the key filters, and checks the likely entry against its document, since a table that is passed over may hold its tombstone. That gained
+  little in memory: 846 to 728 µs for 50 keys. Making a RocksDB iterator and seeking its memtable cost nearly what the spared seeks did. The next step is a seek by prefix in
+  `TableLookup`, which would then hold index tables' files and blocks too.
+- A **transaction's** base never changes, so its layer can remember each run of deleted keys that a scan has passed, until a write falls into it.
+
+## A search for more
+
+Sixty-two further kinds went through PyMongo and the database tools, on 60,000 documents with six indexes, beside MongoDB 7.0.34. Thirty-six took over half of MongoDB's processor time. These took more than all of it:
+
+| Kind | Times MongoDB's | Cause | Done, and the ratio then |
+|---|--:|---|---|
+| Reading a whole collection; `mongodump` | 2.4; 1.6 | Half went to zeroing fresh pages for replies of 16 MiB | Such batches end at 4 MiB: 0.7; 0.8 |
+| `createIndexes` of an index that exists | 2.2 | Hops between threads, 0.5 ms in all | Nothing |
+| A `$or` of 500 compound keys | 2.2 | See above | 0.5 |
+| Inserts of 2 MB | 2.0 | Fresh pages, for pieces and layers | Nothing |
+| All `_id`s in order | 1.8 | It read whole documents | It reads columns: 0.4 |
+| `$first` of 300 groups | 1.6 | A seek in each table, for each group | Nothing |
+| A deep page backward | 1.4 | See above | 0.2 |
+| A `$in` of thousands of keys, or of 100 with a sort | 1.0 to 1.2 | Seeks, or a scan in their place | Nothing |
+| An `updateMany` of 12,000 | 1.0 | A fifth goes to making every index's keys in apply, changed or not | Nothing |
+
+The later ratios are from a run that had not first updated most documents, so they overstate the gains somewhat.
+
+With TLS and logins, beside a standalone MongoDB, which keeps no log for replication, the ratios were 0.6 for a login and for reads by `_id`, 1.0 for single updates by a key, 0.2 for a batch of them, 1.3 for
+reading a whole collection and 1.6 for a batch of inserts. Those two were not traced. The command line was not timed.

@@ -1,0 +1,66 @@
+# Sharing a set among firms
+
+Nine thousand firms reach a set through one application. A model-run study of 0.6.1 found three ways in which one firm's ordinary work made the others wait a hundred
+to a thousand times as long as usual. Unless noted, figures are from one member of two cores, with a million invoices of 1 KB and ten indexes in memory, and 4,000 small
+requests a second. "Busy" figures are single runs on a machine that compiled meanwhile.
+
+## Reports: turns by processor time
+
+A read that passed 256 keys and documents needed one of 4 to 16 threads, and kept it until it ended. So four reports stopped a dashboard query of 2 ms for 2.2 s.
+
+| Option | Result |
+|---|---|
+| Begin every read in a pool of short work, as `getMore` did | Not built. It moves the cliff to reads of some milliseconds, and gives firms no shares |
+| A thread for each, and the kernel's turns | Not built. A firm's share would grow with its number of requests, and nothing would bound their memory |
+| **A thread for each, and a few seats** | The dashboard's median beside 4 and 8 reports fell from seconds to 2.6 and 2.1 ms, against 2.3 alone (busy). Nothing was refused |
+
+Plans are pulled through a stack of calls, so a request can pause only on its own thread. It does so where it already counts its work (`Operation::Tick`).
+
+- **The order** (`runtime/fair_order.h`) is fair queueing by virtual time, among firms and then among a firm's requests. A newcomer has 4 ms of credit, which is
+  what helps where no tenant field is named. In a first design on paper, a long request kept what it lost to newcomers, and so drifted down to their credit. Now
+  one that runs begins again from the present virtual time. Least attained service was rejected, since a stream of short requests would starve a report.
+- **A seat lapses** after a few milliseconds. That one rule covers waits for the disk, for a lock that a paused request holds, and for helpers, so no wait had to be
+  marked. Patience grows with each lapse, or on full cores every request would run at once.
+- **Memory** was bounded by the number of threads. Now a read needs a *place* before it holds over 2 MiB, and keeps it to its end. So a large sort can still wait for
+  another to end, though a firm without a place gets one while fewer than twice the usual number are taken.
+- **Searches of writes** keep their small pool, because each must evaluate everything that is logged while it runs. When that pool is full, a search first gets 4,096
+  ticks in another.
+
+The scheduler of background work keeps its own queues. It divides a resource among a few classes that sleep off their debts, while this one orders any number of
+waiters. Long requests stay above all background work.
+
+## Imports: one window
+
+Each request had its own window, which grew with its quickest round. Other importers lengthened that round, so the windows grew together.
+
+| Step | Reads by `_id` beside 16 importers, median (busy) | An import on members 3 ms apart, beside a poll |
+|---|--:|---|
+| A window for each request | 421 ms | 240,000 documents a second on five machines |
+| One window, of 32 bytes for each microsecond of the quickest round | 6.3 ms | **40,000** there. Through relays on one machine, 33,000 against about 118,000 without the poll |
+| It grows until the mean round is three times the quickest | | 43,000 against 100,000 |
+| Four times, with the queue measured from the median round of a lone entry | | 62,000 to 74,000 against 67,000 to 74,000 |
+
+**The fixed rate was a mistake** that only separate machines showed: it had been a floor for each request, and became a cap for all. The relays share a process with the client,
+so their latencies say little. Weights now count index entries too, since with ten indexes those are most of apply's work.
+
+A request asks for room before it evaluates an entry. Without a reservation all workers would pass the check at once, and with a lasting one, cold batches would be
+evaluated only two at a time. So a grant lapses after 4 ms. A write of one document is never paced.
+
+## Large statements: the next waits for the last
+
+A store settles one layer at a time. The next large commit made apply write all the rest in one step, which stalled reads of other collections for up to 0.94 s. The leader now
+sends no piece until it has settled the last large layer, and followers tell it while they still settle. It waits for them as long again as it took itself, and a second.
+Beside four deletes of 62,000 invoices in a row, the p99 of reads fell from 798 to 11 ms, and the longest from 943 to 36 (busy). The price is that the deletes took 24 s and not 17, since
+slices pause for small requests. Without any, the waiting statement settles the layer itself. A slower follower still settles in one step, which `large_commit_forced_keys_total` counts. Several layers at once would remove the wait, but every read would pay for each.
+
+## The tenant field
+
+It is read from the request's own bytes, before any parsing, so a read by `_id` alone has no firm. Taking the firm from the document would come too late for its turn.
+Counts are exact rather than sampled, and cost one lookup in a sharded table. A collection without the field pays for one test. A dump carries the field in the `comment` that already
+carries the format, so it still restores into MongoDB.
+
+## What stands in the way
+
+- Changes in pieces go one at a time. So one firm's change of over 512 KiB waits for another's whole large statement, and now for its settling too.
+- A leader read waits until apply reaches the commit position, since a follower may already have shown it. Beside an import it therefore waits for about one entry.
+- Searches of writes that take over some milliseconds still wait for a thread until another ends.
