@@ -116,7 +116,9 @@ class Leader {
     out.Add("text", std::string(60, 's')).Close();
     std::string pad(random_.OneIn(100) ? 70'000 : 600, 0);
     for (char& letter : pad) letter = static_cast<char>(random_.Bits());
-    return out.Add("pad", bson::Binary{pad}).Finish();
+    // Noise keeps its blocks under LZ4, and text makes them dense.
+    if (id % 100 < 50) return out.Add("pad", bson::Binary{pad}).Finish();
+    return out.Add("pad", Hex(pad.substr(0, pad.size() / 2))).Finish();
   }
 
   void Build(const catalog::IndexSpec& spec) {
