@@ -30,6 +30,7 @@ The lists below say what each design note decided.
 - [Compacting documents](design/compaction.md): Our own picker writes a fifth less than levels, in a quarter of the tables. Piles in level 0 save a fifth more in a simulation.
 - [Small updates as overlays](design/overlays.md): Of six designs, keep the tree, and log and store only the new values. Segments would write less, but undo columns and clustering.
 - [Dense blocks](design/dense-blocks.md): Blocks coded by their fields are as small as zstd with a dictionary, at a quarter of its time. Encoding each document once would have saved a tenth.
+- [Levels, indexes and tombstones](design/levels-and-tombstones.md): More levels help only scattered inserts. Our picker would halve what indexes write and double their runs. Readers pay for compacting tombstones.
 - [Reading a document that is not in memory](design/cold-reads.md): Fetch it before its request runs, since unwinding and the second run cost more than the pool. Then look it up without RocksDB, in batches.
 - [Direct reads](design/direct-reads.md): A network thread starts its requests' reads together and bypasses the kernel's cache, but for a sample that keeps it full.
 - [Answering before apply](design/early-reads.md): A follower's read by `_id` waits only for the unapplied entries that could change its document.

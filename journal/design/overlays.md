@@ -72,8 +72,9 @@ a document is enough only if all elements of an array are cut down alike. Column
 | Columns | A group keeps its overlays beside its columns, unless they take over a third of its bytes. Then its table is about as quick to read. Without that, every young table of format 2 would have lost its columns |
 
 `tests/crash/overlay_test.cc` compares every document with a model, through lookups, cursors both ways, scans, checksums and a salvage. Its seeded rounds mix flushes,
-snapshots, builds, both kinds of migration, drops, copies and power cuts, and the leader's own code makes its writes. It passed at its first run. Nobody has yet planted
-faults to show what it would miss. The random log of the older crash and apply tests now has overlays too.
+snapshots, builds, both kinds of migration, drops, copies and power cuts, and the leader's own code makes its writes. It passed at its first run. Eight faults were later planted
+in the source, one at a time, and it found each. Six took under eight rounds: a lookup that skips an overlay, a scan that skips the document beneath one, a cache that ignores one, indexes that ignore one,
+columns that hide an older version, and a wrong bit from a dense block. An overlay stored though its document's key changes took 74 rounds. Taking a dropped prefix's overlays for damage showed only with the second seed. The random log of the older crash and apply tests now has overlays too.
 
 ## Measured
 
@@ -96,17 +97,30 @@ updates change no indexed field. One that does also carries the old indexed fiel
 
 In the picker's unit model, uniform updates of 60,000 documents rewrote 4,570 bytes each as whole documents. As overlays they rewrote 970 with ample memory, and 1,450 with none.
 
+### Small documents
+
+The main job's invoices of 200 bytes are under the least size for an overlay, which is 256. With 128, and overlays of up to half a document, 500,000 of them took mix B at about 20,000 writes a second. The two took turns, twice.
+
+| | Whole | Overlays |
+|---|--:|--:|
+| Bytes written for a write | 661; 697 | 397; 298 |
+| µs of processor for a write | 53; 58 | 59; 58 |
+| Then µs for a read, evenly | 34; 36 | 41; 42 |
+| Then a build on the changed fields: processor, s; MB read | 0.3; 8 | 0.4; 16 |
+
+**The least size stays.** Overlays would halve the bytes, but a follower reads nothing for a whole document either, so writes get no cheaper. Reads and builds get dearer, and at the peak the cores are the limit.
+
 ## What stands in the way
 
 - **A build on changed fields costs 1.3 to 1.4 times as much processor.** A row under an overlay leaves the fast path of long runs of rows, and up to half of the rows can have one.
   The next step is to put the overlays' plain values into a copy of the group's slots, so that a run goes on through them.
-- **Nothing has run at 2 TB, on capped disks, or until compactions were steady.** The targets by the model stay unchecked. With a twentieth of the data in memory, the budget
+- **Nothing has run at 2 TB, or until compactions were steady,** though [capped disks](../runs/bytes-for-a-write.md) show the gain. The targets by the model stay unchecked. With a twentieth of the data in memory, the budget
   will probably raise the weight, towards the model's second row.
 - **Scattered inserts** put documents and overlays in the same blocks, which then do not fit in memory. Caching only a block's overlays would mend that. It was not measured.
-- **Statements that go in pieces log whole documents,** since a layer holds whole values. So a backfill gains nothing.
-- **The leader's copy is trusted.** If it were wrong in memory, its overlay would fit no member's tables, and all would report damage where one document would have been wrong before.
-  A salvage then loses that document. A checksum on the items of the cache of values would narrow that.
+- **Statements that go in pieces log whole documents,** since a layer holds whole values. So a backfill gains nothing. A follower could fold a piece's overlays as it prepares them, but would then read every
+  document on the apply thread, and could not tell a write that will be withdrawn from damage. The layer must hold overlays first.
+- **The leader's copy is trusted.** Cached values now have a checksum of 16 bits, but cached blocks and memtables have none. If one were wrong in memory, its overlay would fit no member's tables, and all would report damage where one document would have been wrong before.
+  A salvage then loses that document.
 - **Salvage** can no longer take a lost document from a later small update in the log.
 - **Followers' caches** are no longer filled by updates, and a member that migrates after its job has committed reads each updated document.
-- The bench has both mixes, through `--update-share`, but no ObjectId or random ids, and no form with ten indexes.
-- The picker sizes its middle levels by bytes, and not by weight. Documents are not yet encoded compactly, and indexes keep their levels.
+- The picker sizes its middle levels by bytes, and not by weight.
