@@ -55,7 +55,7 @@ The coder either refuses a block or gives it back exactly, and checks that on ev
 
 ## In a member
 
-One member on two cores of a busy machine, with its files in memory, a cache of 200 MB and one index. Each cell is one run, so trust the counts. "Before" is this release without dense blocks.
+One member on two cores of a busy machine, with its files in memory, a cache of 200 MB and one index. Most cells are one run, so trust the counts. "Before" is this release without dense blocks.
 
 | | 0.6.1 | Before | Dense |
 |---|--:|--:|--:|
@@ -65,15 +65,16 @@ One member on two cores of a busy machine, with its files in memory, a cache of 
 | A build from columns, core-seconds | | 0.6 | 0.5 |
 | A migration: core-seconds; MB read and written | 5.2; 1,114 | 5.5; 973 | 6.2; 631 |
 | 700,000 invoices of 1 KB: tables; columns, MB | 508; 50 | 546; 101 | 310; 95 |
-| µs for a read by `_id`, likewise | 34 | 36 | 42 |
-| A scan, core-seconds | 0.5 | 0.5 | 1.4 * |
-| A migration: core-seconds; MB read and written | 6.8; 2,286 | 7.5; 2,354 | 10.4; 1,435 * |
+| µs for a read by `_id`, likewise | 34 | 32 to 36 | 42 to 43 |
+| A scan, core-seconds | 0.5 | 0.5 to 0.6 | 1.2 to 1.3 |
+| A migration: core-seconds; MB read and written | 6.8; 2,286 | 8.4 to 9.0; 2,390 | 11.3 to 12.0; 1,460 |
 
-\* That binary also had other changes to long requests, and the machine's load was higher.
+The ranges are of two runs side by side, which swapped their cores.
 
-So it trades processor time for bytes. With all data in the kernel's cache, a read that misses the member's own costs 3 to 6 µs more, a whole scan at least 40% more, and a migration 13% to 39% more.
-It is kept because the stores that matter are far larger than memory: 1.7 times as much of them fits there, and every flush, compaction, copy and backup moves 40% fewer bytes.
-On five machines at the peak, the store of 50 million small invoices fell from 7.0 to 4.0 GB, and decoding was 5% to 6% of the network threads' time.
+So it trades processor time for bytes. With all data in the kernel's cache, a read that misses the member's own costs 3 to 8 µs more, a whole scan 1.4 to 2.3 times as much, and a migration 13% to 34% more.
+**So it does not win everywhere.** It is kept because the stores that matter are far larger than memory: 1.7 times as much of them fits there, and the tables that flushes, compactions, copies and backups move are 40% smaller.
+In separate runs on five machines at the peak, the store of 50 million small invoices fell from 7.0 to 4.0 GB, and decoding was 5% to 6% of the network threads' time.
+What the better use of memory gives back was not measured. Under a limit of 400 MB, the member without dense blocks ran out of memory in its load, twice, so that comparison has only one side.
 
 **The target, 0.65 of 0.6.1's store, is missed.** The tables are 0.61 and 0.67 of that release's, but with their columns the stores are 0.73 and 0.81. Columns are a quarter of a store now.
 
@@ -81,5 +82,6 @@ On five machines at the peak, the store of 50 million small invoices fell from 7
 
 - Building the decoder for BMI2 and AVX2 gained nothing beyond the noise. About half of its time goes to fields, at 7 to 9 ns each, and most of the rest to text.
 - A lookup decodes its whole block. Stopping at the key would save about a third of that, but such a block could not be cached. It was not built.
-- The log and the messages between members still hold plain BSON, and the log is now about a third of what an insert writes.
+- The log and the messages between members still hold plain BSON, and by the model the log is now about a third of what an insert writes.
+- Young tables could keep LZ4 while the disk is fast. They take the busiest reads and are soon rewritten. By the model that adds 270 bytes to a write of the mix with half inserts. It is the next thing to try.
 - Blocks of 8 KB would spell names and the code half as often, and double a lookup's decoding. They were not measured.

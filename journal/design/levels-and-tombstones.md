@@ -21,7 +21,7 @@ The targets were 3,000 / 1,400, in format 1. The model leaves out indexes, and c
 could not open a copy with such a table. So a store gets them at its first start after set version 9, and **a new set has seven until its members restart.** Rewriting each copy's manifest for older members would avoid that wait. It would need
 our own reader of manifests, and a compaction whenever more than six levels are in use, so it was not built.
 
-The old last level is moved, and not rewritten. RocksDB does that only at the end of a manual compaction, so the start asks for one of a single key that no other level holds. A store of 40 GB served 3.6 s after such a start began.
+The old last level is moved, and not rewritten. RocksDB does that only at the end of a manual compaction, so the start asks for one of a single key that no other level holds.
 
 ## Indexes
 

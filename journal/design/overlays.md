@@ -99,7 +99,7 @@ In the picker's unit model, uniform updates of 60,000 documents rewrote 4,570 by
 
 ### Small documents
 
-The main job's invoices of 200 bytes are under the least size for an overlay, which is 256. With 128, and overlays of up to half a document, 500,000 of them took mix B at about 20,000 writes a second. The two took turns, twice.
+The main job's invoices of 200 bytes are under the least size for an overlay, which is 256. With `kLeastOverlaidBytes` at 128 and `kDocumentPerOverlay` at 2, 500,000 of them took mix B at about 20,000 writes a second. The two took turns, twice.
 
 | | Whole | Overlays |
 |---|--:|--:|

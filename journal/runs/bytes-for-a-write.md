@@ -19,6 +19,6 @@ With 90% updates the member now wrote 8 MB a second, so the cap was no longer it
 
 ## A large store
 
-`patches/storage-designs/large_store.py.txt` loaded 45 million invoices of 1,670 bytes in 254 s, on a quiet machine of 32 cores with 84 GB free. They took 34.6 GB of tables, which is 0.46 of their BSON, and 5.9 GB of columns.
+`patches/storage-designs/large_store.py.txt` loaded, with a longer allowance than it has now, 45 million invoices of 1,670 bytes in 254 s, on a quiet machine of 32 cores with 84 GB free. They took 34.6 GB of tables, which is 0.46 of their BSON, and 5.9 GB of columns.
 The load left 51 GB of compactions due. The member then started on six cores with 2 GB of memory. The generator's opening scan and a first run of about 140 s did not end in the 460 s that were left, and the cause was not traced.
 **So nothing has checked the model against a large store, and the target of 100,000 cold writes a second for 30 minutes was not measured.**
