@@ -76,7 +76,7 @@ and digits take four bits. Text does better with zstd, so every 32nd block tries
 Planes were meant for every disk. But they save the kernel only about 1.2 ns a byte, which is a third of what they cost, and at the peak cores are the limit.
 So they are used where background writes are limited to 128 MiB/s or less. Transposing sixteen entries at a time with vectors might change that.
 
-A migration keeps zstd. Release 0.6.1 takes planes for damage, which costs a build a scan, but would be fatal to a migration in place.
+A migration keeps zstd. Release 0.6.1 takes planes for damage, so they wait for set version 9.
 
 **The index itself** is the larger part on a capped disk. Our own LZ4 was allowed to be 50% larger than the library's, to save time. On a slow disk it is
 now allowed 15%. The unique index fell from 28.9 bytes an entry to 24.0, and the plain one stayed at 12.3.

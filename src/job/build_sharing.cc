@@ -30,7 +30,8 @@ void Builder::ShareRound(const RangeSet& left, const RangeSet& reach) {
   const store::CollectionView& collection = FindCollection(*snapshot, work_.collection);
   if (!shared_) {
     if (collection.layout().next) return;
-    if (!env_.options.exchange->peers().may_share()) return;
+    // Release 0.6.1 does not buffer the versions that a step supersedes.
+    if (!env_.options.exchange->peers().upgraded()) return;
     shared_.emplace(env_, *env_.options.exchange, files_, work_.collection, state_);
   }
   if (!mark_ && state_.buffered_from == 0) state_.buffered_from = snapshot->position();

@@ -14,7 +14,9 @@ Builder::Builder(const Environment& env, const Work& work, SwitchTurn turn, Part
       work_(work),
       turn_(std::move(turn)),
       part_room_(std::move(part_room)),
-      files_(FilesOf(store_, work.record, /*compress=*/migrating())),
+      files_(FilesOf(store_, work.record, /*compress=*/migrating(),
+                     /*portable=*/env.options.exchange != nullptr &&
+                         !env.options.exchange->peers().upgraded())),
       saver_(env) {
   if (!Resume()) Begin();
   // A comparison begins once the whole drain is durable. If the store has less, it has lost tables

@@ -186,8 +186,8 @@ std::optional<ComparisonCheckpoint> DecodeComparison(const std::optional<std::st
 
 std::optional<Run> DecodeRun(std::string_view bytes) { return DecodeRecord<Run>(bytes); }
 
-SegmentFiles FilesOf(store::Store& store, std::string_view record, bool compress) {
-  return {store.files(), Hex(record), compress};
+SegmentFiles FilesOf(store::Store& store, std::string_view record, bool compress, bool portable) {
+  return {store.files(), Hex(record), compress, portable};
 }
 
 void FileCheckpoint(const SegmentFiles& files, uint64_t serial, std::string_view encoded) {

@@ -109,7 +109,8 @@ std::optional<ComparisonCheckpoint> DecodeComparison(const std::optional<std::st
 std::optional<Run> DecodeRun(std::string_view bytes);
 
 // The files of the job that has this record.
-SegmentFiles FilesOf(store::Store& store, std::string_view record, bool compress = false);
+SegmentFiles FilesOf(store::Store& store, std::string_view record, bool compress = false,
+                     bool portable = false);
 // Writes and syncs an encoded checkpoint among them. The name is like
 // a run's, so whatever removes the runs that a later checkpoint does not name removes it too.
 void FileCheckpoint(const SegmentFiles& files, uint64_t serial, std::string_view encoded);

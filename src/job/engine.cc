@@ -45,7 +45,7 @@ bool WaitsForSpace(const LocalState& state) {
 
 Peers PeersOf(replica::Replica& replica) {
   return {.self = replica.status().self,
-          .may_share = [&replica] { return replica.AllMembersRead(kSetVersion9); },
+          .upgraded = [&replica] { return replica.AllMembersRead(kSetVersion9); },
           .voters =
               [&replica] {
                 std::vector<MemberId> voters;

@@ -69,6 +69,7 @@ std::vector<std::string> SegmentFiles::List() const {
 SegmentWriter::SegmentWriter(const SegmentFiles& files, bool hold)
     : segment_{.id = Load<uint64_t>(RandomBytes(sizeof(uint64_t)).data())},
       compress_(files.compress),
+      portable_(files.portable),
       block_(kBlockBytes + kPaddingBytes, '\0'),
       compressor_(engine::AppendLz4ByFields, kAcceleration) {
   output_.assign(kFileHeader);
@@ -132,13 +133,13 @@ void SegmentWriter::WriteBlock(std::string_view raw, bool data) {
 // the kernel saves (journal/design/build-work.md).
 void SegmentWriter::Compress(std::string_view raw) {
   // A migration in place needs runs that are no larger than the tables that they came from.
-  if (compress_ && dense_.AppendIfWorthIt(raw, output_)) return;
+  if (compress_ && !portable_ && dense_.AppendIfWorthIt(raw, output_)) return;
   if (!engine::DiskIsSlow()) {
     if (compress_) compressor_.Append(raw, documents_, output_);
     return;
   }
   const size_t start = output_.size();
-  if (!compress_ && blocks_++ % kBlocksPerTrial == 0) {
+  if (!compress_ && !portable_ && blocks_++ % kBlocksPerTrial == 0) {
     AppendZstd(raw, output_);
     const size_t bound = (output_.size() - start) * kPlanesPercentOfZstd / 100;
     output_.resize(start);

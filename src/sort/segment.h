@@ -58,6 +58,7 @@ struct SegmentFiles {
   engine::Files& files;
   std::string owner;
   bool compress = false;  // They hold documents. Others are compressed only on a slow disk.
+  bool portable = false;  // Release 0.6.1 may have to read them, so none is planes or dense.
 
   std::string Name(uint64_t id) const;
   // The names of all that exist.
@@ -84,6 +85,7 @@ class SegmentWriter {
 
   Segment segment_;
   bool compress_;
+  bool portable_;
   uint64_t blocks_ = 0;
   bool by_planes_ = false;
   std::optional<engine::FileWriter> file_;

@@ -7,6 +7,7 @@
 #include <map>
 #include <random>
 
+#include "bson/builder.h"
 #include "bson/key.h"
 #include "runtime/task.h"
 #include "sort/merger.h"
@@ -339,6 +340,27 @@ TEST_P(RunTest, EntriesThatEndAlikeTakeLittleMoreThanTheirVaryingBits) {
   const sort::Run run = OnALimitedDisk([&] { return Write(entries); });
   EXPECT_EQ(run.segments[0].index_offset < entries.size() * 5, !GetParam());
   EXPECT_EQ(Read({run}), decltype(Read({run}))(entries.begin(), entries.end()));
+}
+
+TEST_P(RunTest, APortableOneHasOnlyBlocksThatRelease061Reads) {
+  std::mt19937 random(8);
+  Map entries;
+  for (int i = 0; i < 20'000; ++i) {
+    const bson::Document document = bson::Builder().Add("_id", i).Add("status", "open").Finish();
+    std::string key = "firm";
+    PutBigEndian32(key, random() >> 4);
+    entries[key + fmt::format("{:04}", random() % 10'000)] = GetParam() ? document.bytes() : "hint";
+  }
+  const auto first_block = [&] {
+    constexpr size_t kHeadersBytes = 24;
+    const sort::Run run = OnALimitedDisk([&] { return Write(entries); });
+    EXPECT_EQ(Read({run}), Pairs(entries.begin(), entries.end()));
+    return directory_.ReadAll(files_.Name(run.segments[0].id)).substr(kHeadersBytes);
+  };
+  constexpr std::string_view kZstdMark = "\x28\xb5\x2f\xfd";
+  EXPECT_FALSE(first_block().starts_with(kZstdMark));
+  files_.portable = true;
+  EXPECT_TRUE(first_block().starts_with(kZstdMark));
 }
 
 TEST_P(RunTest, SplitsEvenlyWhenOneValueHasMostEntries) {
