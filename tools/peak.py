@@ -2,16 +2,13 @@
 
 peak     closed loop; unless --rate is given, later steps run at 80% of it, or 360,000 if less
 hold     --rate for --hold-seconds
-build    an index build at that rate
-unique   the same, of a unique index
-migrate  a migration at that rate
-kill     a build whose leader is killed, and restarted at once
 half     half of that rate
 large    the same, beside 15 MB writes and reads and scans of the whole collection
 flood    nothing but writes, from 3,000 sessions
 transactions  transaction_bench, which must lie beside the generator
 
-Each run has a fresh set. The last lines are a table of medians and ranges.
+Each run has a fresh set. The last lines are a table of medians and ranges. For jobs, see
+scale/main_job.py.
 """
 
 import argparse
@@ -21,11 +18,11 @@ from dataclasses import replace
 from pathlib import Path
 
 from peak_results import Summary
-from peak_steps import JOBS, Steps
+from peak_steps import Steps
 from pinned_sets import Layout, System, make_secrets, running
 
 ROOT = Path(__file__).resolve().parents[1]
-AT_A_RATE = ["hold", *JOBS, "half", "large"]
+AT_A_RATE = ["hold", "half", "large"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,7 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--log-mb", type=int, help="each member keeps this much log, and no older history")
     add("--rate", type=int, help="operations a second, one in six a write")
     add("--multiplex", type=int, default=0, help="as for `underway bench`; stock drivers do not")
-    add("--seconds", type=float, default=15, help="of other steps, or before their job")
+    add("--seconds", type=float, default=15, help="of each step but hold")
     add("--hold-seconds", type=float, default=600)
     add("--underway", type=Path, default=ROOT / "build/underway", help="the members' binary")
     add("--generator", type=Path, help="its binary, if another")

@@ -4,7 +4,6 @@ import argparse
 import json
 import os
 import re
-import socket
 import subprocess
 import sys
 import time
@@ -19,19 +18,12 @@ from thread_times import ThreadTimes
 
 WARM_UP_SECONDS = 5
 TARGET_RATE = 360_000
-JOBS = {"build": "index", "unique": "unique", "kill": "index", "migrate": "migrate"}
 Process = subprocess.Popen[bytes]
 
 
 def resident_mib(member: Member) -> int:
     status = Path(f"/proc/{member.process.pid}/status").read_text()
     return int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) // 1024
-
-
-def listens(member: Member) -> bool:
-    host, port = member.address.split(":")
-    with socket.socket() as probe:
-        return probe.connect_ex((host, int(port))) == 0
 
 
 class Steps:
@@ -53,7 +45,7 @@ class Steps:
     def time_threads(
         self, step: str, members: list[Member], generator: Process, log: Path
     ) -> list[ThreadTimes]:
-        """Of each member, within the seconds before any job."""
+        """Of each member, after the warm-up."""
         while "Starting traffic" not in log.read_text() and generator.poll() is None:
             time.sleep(0.1)
         time.sleep(WARM_UP_SECONDS + 1)
@@ -69,8 +61,8 @@ class Steps:
             "--threads": len(self.generator_cores),
             "--warm-up": WARM_UP_SECONDS,
             "--seconds": self.seconds(step),
-            "--job": JOBS.get(step, "none"),
-            "--after": {"kill": 15, "migrate": 10, "unique": 10}.get(step, 0),
+            "--job": "none",
+            "--after": 0,
             "--sessions": 1024,
         }
         if options.multiplex:
@@ -90,21 +82,6 @@ class Steps:
         ]
         words += [f"{name}={value}" for name, value in flags.items()]
         return pinned(self.generator_cores, words + ([] if audit else ["--no-audit"]))
-
-    def kill_leader(self, members: list[Member], generator: Process, log: Path) -> str:
-        leader = next(m for m in members if self.ask(m, "hello")["isWritablePrimary"])
-        while "Building" not in log.read_text() and generator.poll() is None:
-            time.sleep(0.01)
-        time.sleep(0.2)
-        leader.kill()
-        leader.start()
-        began = time.monotonic()
-        while generator.poll() is None:
-            hello = self.ask(leader, "hello") if listens(leader) else {}
-            if hello.get("secondary") or hello.get("isWritablePrimary"):
-                return f"; serves again after {time.monotonic() - began:.1f} s"
-            time.sleep(0.05)
-        return "; not serving again by the end"
 
     def send_large_requests(self, generator: Process) -> str:
         client: pymongo.MongoClient[dict[str, object]]
@@ -133,9 +110,7 @@ class Steps:
             generator = subprocess.Popen(command, stdout=out, stderr=log)
         timer = ThreadPoolExecutor(1)
         timing = timer.submit(self.time_threads, step, members, generator, path.with_suffix(".log"))
-        if step == "kill":
-            note = self.kill_leader(members, generator, path.with_suffix(".log"))
-        elif step == "large":
+        if step == "large":
             note = self.send_large_requests(generator)
         generator.wait()
         if path.stat().st_size == 0:
@@ -151,7 +126,7 @@ class Steps:
             print(f"  busiest: {times[-1]}\n  median: {times[len(times) // 2]}", flush=True)
         if not report["ok"]:
             sys.exit("\n".join(report["problems"]))
-        return figures_of(report) | ({} if step in JOBS else {"µs each": micros})
+        return figures_of(report) | {"µs each": micros}
 
     def run_transactions(self) -> Figures:
         client: pymongo.MongoClient[dict[str, object]]

@@ -30,15 +30,15 @@ def test_a_question_outlasts_a_closed_connection(make_set, monkeypatch):
 def test_peak_compares_a_locked_set_with_a_plain_one(tmp_path):
     ports = Ports()
     cores = len(os.sched_getaffinity(0)) - 1
-    command = [sys.executable, ROOT / "tools/peak.py", "build", "--locked", "--members=1"]
-    command += ["--rate=300", "--documents=2000", "--seconds=1", "--cache-gb=0.03"]
+    command = [sys.executable, ROOT / "tools/peak.py", "half", "--locked", "--members=1"]
+    command += ["--rate=600", "--documents=2000", "--seconds=1", "--cache-gb=0.03"]
     command += [f"--cores={cores}", f"--underway={BINARY}", f"--port={ports.first}"]
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(ports.release)
         text = subprocess.check_output(
             [*command, "--scratch", tmp_path, "--out", tmp_path], text=True
         )
-    assert "| underway | locked |" in text and "| build: live, s |" in text
+    assert "| underway | locked |" in text and "| half: a second |" in text
 
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="the generator needs its own core")
