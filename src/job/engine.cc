@@ -46,6 +46,7 @@ bool WaitsForSpace(const LocalState& state) {
 Peers PeersOf(replica::Replica& replica) {
   return {.self = replica.status().self,
           .upgraded = [&replica] { return replica.AllMembersRead(kSetVersion9); },
+          .leads = [&replica] { return replica.WritableTerm() != 0; },
           .voters =
               [&replica] {
                 std::vector<MemberId> voters;

@@ -20,6 +20,7 @@ struct Peers {
   MemberId self;
   // Whether the set has version 9. Until then a member may run 0.6.1, or go back to it.
   std::function<bool()> upgraded = [] { return true; };
+  std::function<bool()> leads = [] { return false; };
   std::function<std::vector<MemberId>()> voters;
   // It changes when the set is founded, forced or restored, since committed entries may then go.
   std::function<uint64_t()> lineage;

@@ -62,6 +62,7 @@ std::string Encode(const News& news) {
   std::string out;
   PutVarint(out, news.scanned_ppm);
   PutFixed<uint8_t>(out, news.takes);
+  PutFixed<uint8_t>(out, news.gives);
   PutFixed<uint8_t>(out, news.retracts);
   PutRanges(out, news.in_hand);
   PutVarint(out, news.offers.size());
@@ -79,6 +80,7 @@ News DecodeNews(std::string_view bytes) {
   Reader in(bytes);
   News news{.scanned_ppm = in.Varint(),
             .takes = in.Fixed<uint8_t>() != 0,
+            .gives = in.Fixed<uint8_t>() != 0,
             .retracts = in.Fixed<uint8_t>() != 0,
             .in_hand = ReadRanges(in)};
   for (uint64_t count = in.Varint(); count > 0; --count) {

@@ -38,8 +38,9 @@ struct Poll {
 struct News {
   uint64_t scanned_ppm = 0;  // Millionths of its scan.
   bool takes = false;        // So it leaves ground to others. Otherwise it scans all, in order.
-  bool retracts = false;     // It has found that runs which it offered may be wrong.
-  RangeSet in_hand;          // What it has begun to scan.
+  bool gives = false;
+  bool retracts = false;  // It has found that runs which it offered may be wrong.
+  RangeSet in_hand;       // What it has begun to scan.
   std::vector<Offer> offers;
 
   bool operator==(const News&) const = default;

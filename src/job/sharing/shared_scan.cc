@@ -53,6 +53,7 @@ SharedScan::SharedScan(const Environment& env, Exchange& exchange, const Segment
       collection_(collection),
       targets_(state.targets),
       voters_(Sorted(exchange.peers().voters())),
+      scanned_at_first_(state.tally.scanned),
       poll_interval_(
           std::max(env.options.checkpoint_interval / kPollsPerRound, kLeastPollInterval)),
       shares_(std::ranges::find(voters_, exchange.peers().self) - voters_.begin(), voters_.size()),
@@ -150,6 +151,12 @@ void SharedScan::Scanned(Run run, const RangeSet& split, Position first, uint64_
   shares_.Shelve({RandomId(), std::move(run), first, last, now->HistoryIdAt(last)});
 }
 
+runtime::Task::Options SharedScan::TaskOptions(const std::atomic<bool>& cancelled) const {
+  runtime::Task::Options options = env_.TaskOptions();
+  options.cancelled = [&cancelled] { return cancelled.load(); };
+  return options;
+}
+
 double SharedScan::ScannedShare() const {
   if (stopping_) return 1;
   const Tally tally = env_.progress.Read().tally;
@@ -162,8 +169,9 @@ std::optional<std::string> SharedScan::Answer(const Request& request) {
   if (const Poll* poll = std::get_if<Poll>(&request.body)) {
     const Position applied = env_.store.Current()->position();
     const double share = ScannedShare();
+    const bool leads = exchange_.peers().leads();
     const std::lock_guard lock(mutex_);
-    return Encode(shares_.Answer(*poll, applied, share));
+    return Encode(shares_.Answer(*poll, applied, share, leads));
   }
   const auto& fetch = std::get<Fetch>(request.body);
   std::unique_lock lock(mutex_);
@@ -177,8 +185,7 @@ std::optional<std::string> SharedScan::Answer(const Request& request) {
 }
 
 std::string SharedScan::Read(const Segment& segment, uint64_t offset) {
-  runtime::Task::Options options = env_.TaskOptions();
-  options.cancelled = [this] { return closing_.load(); };
+  runtime::Task::Options options = TaskOptions(closing_);
   options.overdue = Clock::now() + kReadTime;
   const runtime::Task task(env_.store.scheduler(), runtime::Priority::kJob, options);
   const auto read = [&](const auto& file) {
@@ -226,12 +233,16 @@ void SharedScan::Listen(size_t peer) {
   }
   if (news && news->retracts) return Distrust(peer, "it has found its own columns wrong");
   const double share = ScannedShare();
+  const double scanned = static_cast<double>(env_.progress.Read().tally.scanned) -
+                         static_cast<double>(scanned_at_first_);
+  const runtime::Seconds age = Clock::now() - began_;
   lock.lock();
   shares_.Hear(peer, std::move(news));
-  if (Clock::now() - began_ < kPollsBeforeTaking * poll_interval_) return;
+  if (age < kPollsBeforeTaking * poll_interval_) return;
   const bool took = shares_.takes();
-  shares_.Consider(share);
-  if (took || !shares_.takes()) return;
+  shares_.Consider(share, scanned / age.count());
+  if (took == shares_.takes()) return;
+  if (took) return LogInfo("job {} takes no more runs, since that is hardly faster", job_);
   LogInfo("job {} begins to take other members' runs, since {}", job_,
           shares_.dear() ? "it reads whole documents" : "it lags behind them");
 }
@@ -251,11 +262,11 @@ bool SharedScan::TakeOne(size_t peer) {
 
   bool taken = false;
   uint64_t bytes = 0;
+  const Clock::time_point began = Clock::now();
   try {
-    runtime::Task::Options options = env_.TaskOptions();
-    options.cancelled = [this] { return stopping_.load(); };
-    const runtime::Task task(env_.store.scheduler(), runtime::Priority::kJob, options);
     for (const Segment& segment : offer.run.segments) bytes += Download(peer, segment);
+    const runtime::Task task(env_.store.scheduler(), runtime::Priority::kJob,
+                             TaskOptions(stopping_));
     snapshot = env_.store.Current();
     std::mt19937_64 random(RandomId());
     taken = AgreesWithDocuments(FindCollection(*snapshot, collection_), targets_, files_, offer.run,
@@ -271,7 +282,7 @@ bool SharedScan::TakeOne(size_t peer) {
     env_.progress.CountShared({.documents_taken = wanted->new_documents, .bytes_taken = bytes});
   }
   lock.lock();
-  shares_.EndTaking(offer, taken);
+  shares_.EndTaking(offer, taken, runtime::Seconds(Clock::now() - began).count());
   if (taken) {
     collected_.arrivals.push_back({voters_[peer], std::move(*wanted)});
   } else {
@@ -283,17 +294,25 @@ bool SharedScan::TakeOne(size_t peer) {
 // The file's checksums are tested as it is read, like those of any run.
 uint64_t SharedScan::Download(size_t peer, const Segment& segment) {
   if (env_.WritableBytes() < segment.index_offset) Fail(Code::kOutOfDiskSpace, "there is no room");
-  engine::FileWriter file(files_.files, files_.Name(segment.id));
+  // The waits for the other member are no part of the job's time.
+  const auto paced = [&](const std::function<void()>& work) {
+    const runtime::Task task(env_.store.scheduler(), runtime::Priority::kJob,
+                             TaskOptions(stopping_));
+    work();
+  };
+  std::optional<engine::FileWriter> opened;
+  paced([&] { opened.emplace(files_.files, files_.Name(segment.id)); });
+  engine::FileWriter& file = *opened;
   for (Deadline listen_at = Clock::now() + poll_interval_;;) {
     const std::optional<std::string> bytes = Ask(peer, Fetch{segment.id, file.size()});
     if (!bytes) Fail(Code::kNoSuchKey, "it is silent, or no longer has the run");
-    file.Append(*bytes);
+    paced([&] { file.Append(*bytes); });
     if (bytes->size() < kFetchBytes) break;
     if (Clock::now() < listen_at) continue;
     Listen(peer);
     listen_at = Clock::now() + poll_interval_;
   }
-  file.Finish();
+  paced([&] { file.Finish(); });
   return file.size();
 }
 

@@ -70,6 +70,7 @@ class SharedScan {
   bool TakeOne(size_t peer);
   uint64_t Download(size_t peer, const Segment& segment);
   void Distrust(size_t peer, std::string_view why);
+  runtime::Task::Options TaskOptions(const std::atomic<bool>& cancelled) const;
   double ScannedShare() const;
 
   const Environment& env_;
@@ -80,6 +81,7 @@ class SharedScan {
   const std::vector<store::Prefix> targets_;
   const std::vector<MemberId> voters_;  // Sorted.
   const Clock::time_point began_ = Clock::now();
+  const uint64_t scanned_at_first_;
   const Clock::duration poll_interval_;
   std::atomic<uint64_t> fingerprint_ = 0;  // 0 before the first round.
   std::atomic<bool> stopping_ = false;     // To take.

@@ -9,7 +9,9 @@ namespace {
 constexpr double kMillion = 1e6;
 // A scan is dear if it reads this many bytes of documents for each byte of its runs.
 constexpr uint64_t kDearBytes = 4;
-constexpr double kLaggingShare = 0.7;  // Of the median's progress.
+constexpr double kLaggingShare = 0.6;  // Of the median's progress.
+constexpr double kLeastSpeedUp = 2;    // Of transfers over its own scan, after a trial.
+constexpr uint64_t kTrialBytes = 8 << 20;
 constexpr double kNearlyDone = 0.8;
 // The rest of a run repeats entries, which the merge has to drop.
 constexpr double kLeastUseful = 0.5;
@@ -151,12 +153,14 @@ const sort::Segment* Shares::FindSegment(uint64_t id) const {
   return nullptr;
 }
 
-News Shares::Answer(const Poll& poll, Position applied, double scanned_share) {
+News Shares::Answer(const Poll& poll, Position applied, double scanned_share, bool leads) {
   if (poll.buffered_from <= applied) floor_ = std::max(floor_, poll.buffered_from);
   News news{.scanned_ppm = static_cast<uint64_t>(scanned_share * kMillion),
             .takes = takes_,
+            .gives = dear() || (!takes_ && !leads),
             .retracts = retracts_,
             .in_hand = in_hand_};
+  if (!news.gives) return news;
   const auto wanted = [&](const Range& range) { return poll.wanted.Overlaps(range); };
   for (const Offer& offer : shelf_) {
     if (news.offers.size() == kMostOffers) break;
@@ -174,11 +178,11 @@ Poll Shares::MakePoll() const {
 
 void Shares::Hear(size_t peer, std::optional<News> news) {
   if (news && news->retracts) news.reset();
-  if (followed_ == peer && (!news || news->takes)) followed_.reset();
+  if (followed_ == peer && (!news || news->takes || !news->gives)) followed_.reset();
   peers_.at(peer) = std::move(news);
 }
 
-void Shares::Consider(double scanned_share) {
+void Shares::Consider(double scanned_share, double documents_per_second) {
   const auto own = static_cast<uint64_t>(scanned_share * kMillion);
   std::vector<uint64_t> all = {own};
   std::optional<size_t> furthest;
@@ -186,20 +190,30 @@ void Shares::Consider(double scanned_share) {
     const std::optional<News>& news = peers_[peer];
     if (!news) continue;
     all.push_back(news->scanned_ppm);
-    if (!news->takes && news->scanned_ppm > (furthest ? peers_[*furthest]->scanned_ppm : own)) {
+    if (news->gives && !news->takes &&
+        news->scanned_ppm > (furthest ? peers_[*furthest]->scanned_ppm : own)) {
       furthest = peer;
     }
   }
   std::ranges::sort(all);
   const bool lags =
       static_cast<double>(own) < kLaggingShare * static_cast<double>(all[all.size() / 2]);
-  if (all.size() > 1 && scanned_share < kNearlyDone && (lags || dear())) takes_ = true;
+  if (!takes_ && transfers_.bytes == 0) own_documents_per_second_ = documents_per_second;
+  const bool begins = all.size() > 1 && scanned_share < kNearlyDone && (lags || dear());
+  takes_ = (takes_ || begins) && TakingPays();
+  if (!takes_) followed_.reset();
   // One whose scan is as dear will soon take too.
   if (takes_ && !followed_ && (lags || !dear())) followed_ = furthest;
 }
 
+bool Shares::TakingPays() const {
+  return dear() || transfers_.bytes < kTrialBytes ||
+         static_cast<double>(transfers_.documents) >=
+             kLeastSpeedUp * own_documents_per_second_ * transfers_.seconds;
+}
+
 bool Shares::IsSource(size_t peer) const {
-  return takes_ && peer < peers_.size() && peers_[peer] &&
+  return takes_ && peer < peers_.size() && peers_[peer] && peers_[peer]->gives &&
          (peers_[peer]->takes || followed_ == peer);
 }
 
@@ -248,9 +262,12 @@ std::optional<Shares::Wanted> Shares::BeginTaking(size_t peer, const Applied& ap
   return std::nullopt;
 }
 
-void Shares::EndTaking(const Offer& offer, bool taken) {
+void Shares::EndTaking(const Offer& offer, bool taken, double seconds) {
   coming_.erase(offer.id);
   if (!taken) return;
+  transfers_.bytes += offer.run.raw_bytes();
+  transfers_.documents += offer.run.documents;
+  transfers_.seconds += seconds;
   left_.Remove(offer.run.sources);
   in_hand_.Remove(offer.run.sources);
 }

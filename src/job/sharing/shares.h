@@ -9,6 +9,9 @@
 // from the far end if it follows a member that scans everything in order, and else in a stretch of
 // its own. There is no coordinator, and members need not agree, since scanning twice is harmless.
 //
+// From columns, a transfer is not much cheaper than a scan. So a member that lags stops taking
+// unless that proves to be much faster, and neither it nor the leader gives.
+//
 // Invariants:
 // 1. A run is taken only if every write after its `first` is buffered here. An entry without a side
 //    record has then not changed since, so the run has it right. See store/batch_buffers.cc.
@@ -77,7 +80,7 @@ class Shares {
   void KeepOnly(std::span<const sort::Run> runs);
   void Retract();
   const sort::Segment* FindSegment(uint64_t id) const;
-  News Answer(const Poll& poll, Position applied, double scanned_share);
+  News Answer(const Poll& poll, Position applied, double scanned_share, bool leads);
   // The scan should read no older state, or some member cannot take its runs.
   Position floor() const { return floor_; }
 
@@ -86,8 +89,8 @@ class Shares {
   Poll MakePoll() const;
   // With none, the peer is silent or has no such scan.
   void Hear(size_t peer, std::optional<News> news);
-  // Call it once the scan has run long enough for shares to mean something.
-  void Consider(double scanned_share);
+  // Call it once the scan has run long enough for these figures to mean something.
+  void Consider(double scanned_share, double documents_per_second);
   bool takes() const { return takes_; }
   bool dear() const;
 
@@ -97,9 +100,10 @@ class Shares {
   };
   // Each is given once, and EndTaking must follow.
   std::optional<Wanted> BeginTaking(size_t peer, const Applied& applied);
-  void EndTaking(const Offer& offer, bool taken);
+  void EndTaking(const Offer& offer, bool taken, double seconds);
 
  private:
+  bool TakingPays() const;
   bool IsSource(size_t peer) const;
   double UsefulShare(const Offer& offer, const RangeSet& needed) const;
   bool IsWanted(const Offer& offer, const RangeSet& needed) const;
@@ -132,6 +136,11 @@ class Shares {
 
   std::map<uint64_t, RangeSet> coming_;  // The sources of the offers being taken, by id.
   std::set<uint64_t> tried_;
+  double own_documents_per_second_ = 0;  // When it began to take.
+  struct {
+    uint64_t bytes = 0, documents = 0;
+    double seconds = 0;
+  } transfers_;
 };
 
 }  // namespace underway::job

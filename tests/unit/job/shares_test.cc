@@ -18,7 +18,7 @@ constexpr int kKeys = 240;
 constexpr int kPieceKeys = 4;
 constexpr int kRoundTicks = 12;
 constexpr int kMostTicks = 20'000;
-constexpr uint64_t kEntryBytes = 10;
+constexpr uint64_t kEntryBytes = 1 << 20;
 
 std::string Key(int number) { return fmt::format("{:04}", number); }
 RangeSet Everything() { return RangeSet({Key(0), Key(kKeys)}); }
@@ -49,7 +49,8 @@ struct Log {
 struct Rules {
   int members = 5;
   bool dear = true;
-  int slow_ticks = 1;  // That the last member takes for a document. The others take one.
+  int slow_ticks = 1;           // That the last member takes for a document. The others take one.
+  double transfer_seconds = 1;  // What a member finds that a run took. A tick is a second.
   bool faults = false;
   bool silent = false;
   // Each breaks one of the invariants, as a member that does not check them would.
@@ -84,6 +85,7 @@ class Set {
     int scanned = 0;  // Documents, by all members.
     int taken = 0;    // Runs.
     int last_tick = 0;
+    int from_leader = 0;
   };
   Counts counts() const { return counts_; }
 
@@ -271,22 +273,24 @@ class Set {
     if (auto coming = member.coming.extract(peer)) {
       const Offer& offer = coming.mapped();
       const bool taken = heard && giver.shares->FindSegment(offer.id) != nullptr;
-      member.shares->EndTaking(offer, taken);
+      member.shares->EndTaking(offer, taken, rules_.transfer_seconds);
       if (taken) Adopt(member, offer);
+      if (taken && peer == 0) ++counts_.from_leader;
     }
     std::optional<News> news;
     if (heard) {
       Poll poll =
           std::get<Poll>(DecodeRequest(Encode(Request{.body = member.shares->MakePoll()})).body);
       if (rules_.ignores_first) poll.buffered_from = 0;
-      news = giver.shares->Answer(poll, giver.store.applied, ShareOf(giver));
+      news = giver.shares->Answer(poll, giver.store.applied, ShareOf(giver), /*leads=*/peer == 0);
       for (Offer& offer : news->offers) {
         if (rules_.ignores_first) offer.first = kMaxPosition;
         if (rules_.ignores_last) offer.last = 1, offer.history = 1;
       }
     }
     member.shares->Hear(peer, std::move(news));
-    if (member.age > 2 * kRoundTicks) member.shares->Consider(ShareOf(member));
+    if (member.age > 2 * kRoundTicks)
+      member.shares->Consider(ShareOf(member), 1.0 / rules_.slow_ticks);
     const auto history_at = [&](Position at) { return log_.states[at.number()].history; };
     if (auto wanted = member.shares->BeginTaking(peer, {member.store.applied, history_at})) {
       member.coming[peer] = std::move(wanted->offer);
@@ -382,7 +386,14 @@ TEST(SharesTest, ADearScanIsDivided) {
 }
 
 TEST(SharesTest, ASlowMemberEndsItsScanWithTheOthers) {
-  EXPECT_LT(CountsOf({.dear = false, .slow_ticks = 4}).last_tick, kKeys * 5 / 4);
+  const Set::Counts counts = CountsOf({.dear = false, .slow_ticks = 4});
+  EXPECT_LT(counts.last_tick, kKeys * 5 / 4);
+  EXPECT_EQ(counts.from_leader, 0);
+}
+
+TEST(SharesTest, FromColumnsItStopsTakingIfThatIsHardlyFaster) {
+  EXPECT_EQ(CountsOf({.dear = false, .slow_ticks = 4, .transfer_seconds = 40}).taken, 1);
+  EXPECT_GT(CountsOf({.dear = true, .transfer_seconds = 40}).taken, 20);
 }
 
 TEST(SharesTest, TakenRunsAwaitTheLogOfTheSameSetAlone) {
@@ -396,7 +407,7 @@ TEST(SharesTest, TakenRunsAwaitTheLogOfTheSameSetAlone) {
 
 TEST(SharesTest, MessagesAreReadBackAndCutOnesAreRefused) {
   const sort::Run run{{{.id = 5, .entries = 2, .keys = {"a", "b"}}}, Everything(), 9};
-  const News news{500, true, false, RangeSet({"x", "y"}), {{3, run, 4, 6, 77}}};
+  const News news{500, true, true, false, RangeSet({"x", "y"}), {{3, run, 4, 6, 77}}};
   const std::string bytes = Encode(news);
   EXPECT_EQ(DecodeNews(bytes), news);
   for (size_t size = 0; size < bytes.size(); ++size) {
