@@ -14,7 +14,8 @@ add_compile_options(-g1 -fno-omit-frame-pointer -Wall -Wextra -Werror
 add_compile_definitions(SPDLOG_FMT_EXTERNAL BSON_STATIC PCRE2_CODE_UNIT_WIDTH=8
                         UNDERWAY_VERSION="${PROJECT_VERSION}")
 # With threads, mold 1.10 once spun for ever on busy cores.
-add_link_options(-fuse-ld=mold -Wl,--no-threads)
+set(LINKER "-fuse-ld=mold;-Wl,--no-threads" CACHE STRING "The options that choose the linker")
+add_link_options(${LINKER})
 if(SANITIZE)
   # Without initialized thread-local data, mold 1.10 can begin the RELRO segment on a page that is
   # not mapped, and the program then fails to load.

@@ -20,7 +20,7 @@ export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 
 .PHONY: underway configure programs python mongodb rclone promtool older-release setup test test-unit test-e2e test-known \
-  test-changed test-clients lint lint-quick tidy demo compare install package clean
+  test-changed test-clients lint lint-quick tidy demo compare tuned install package clean
 
 underway: configure
 	$(LOCKED) cmake --build $(BUILD) --target underway
@@ -104,6 +104,10 @@ demo: underway
 
 compare: underway python
 	$(PYTHON) tools/compare.py $(COMPARE)
+
+# A faster binary, build/tuned/underway, which takes much longer to build.
+tuned:
+	tools/tuned-build.sh
 
 install: underway
 	$(LOCKED) cmake --install $(BUILD) --strip --prefix $(PREFIX)

@@ -149,6 +149,7 @@ The lists below say what each design note decided.
 
 ## Measuring and testing
 
+- [A build that is guided by a profile](design/tuned-build.md): The profile at the peak is flat, so clang compiles Underway and RocksDB together.
 - [The first version](design/first-version.md): The first version that ran the main job is the baseline for later ones.
 - [Checking every answer at full speed](design/load-generator.md): Each generator process owns some firms, and checks every answer against a ledger of their invoices.
 - [Running CI side by side](design/continuous-integration.md): Stages form a cached graph that leaves cores free, and tests with short limits run last.

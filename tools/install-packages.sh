@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the Debian packages of the named groups (build, lint, browser) that are missing.
+# Installs the Debian packages of the named groups (build, lint, tuned, browser) that are missing.
 set -euo pipefail
 
 declare -A groups=(
@@ -10,6 +10,7 @@ declare -A groups=(
     nlohmann-json3-dev openssl"
   [python]="python3-venv"
   [lint]="clang-format-19 clang-tidy-19 clang-tools-19 shellcheck"
+  [tuned]="clang-19 lld-19 llvm-19 libclang-rt-19-dev dpkg-dev"
   [browser]="chromium fonts-dejavu-core"
 )
 
