@@ -5,6 +5,7 @@
 #include "query/profile.h"
 #include "runtime/account.h"
 #include "runtime/machine.h"
+#include "store/written_keys.h"
 
 namespace underway::command::outcomes {
 namespace {
@@ -52,6 +53,7 @@ void AddTo(bson::Builder& reply) {
   AddLatencies(reply, "writes", metrics::write_latency, long_writes);
   reply.Close().Open("requests").Add("rejected", rejections.value());
   reply.Add("documentsExamined", query::DocumentsExamined());
+  reply.Add("writtenKeys", store::written_keys.value());
   reply.Add("tableReads", metrics::table_reads.value());
   static const int cores = runtime::Machine::Read().threads();
   reply.Add("cores", cores).Add("processorSeconds", ForegroundSeconds()).Close();

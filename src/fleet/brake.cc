@@ -15,6 +15,7 @@ constexpr int64_t kLeastSlowdownMicros = 250;
 constexpr double kLeastRejectedShare = 0.01;
 constexpr double kLeastExamined = 5;      // For each request.
 constexpr double kLeastTableReads = 0.5;  // Likewise.
+constexpr double kLeastKeys = 100;        // For each write, on all members together.
 // In cores: what a member may use without any request.
 constexpr double kMostIdleUse = 0.1;
 constexpr double kIdleSlack = 0.02;
@@ -67,9 +68,17 @@ std::optional<std::string> MoreWork(const Traffic& before, const Traffic& after)
   if (const auto [was, is] = each(&Traffic::table_reads); is > kWorse * was + kLeastTableReads) {
     return fmt::format("a request reads {:.1f} blocks from the disk, not {:.1f}", is, was);
   }
+  const double had_keys = Ratio(before.written_keys, before.writes.count);
+  const double keys = Ratio(after.written_keys, after.writes.count);
+  if (after.writes.count > 0 && keys > kWorse * had_keys + kLeastKeys) {
+    return fmt::format("a write stores {:.0f} keys, not {:.0f}", keys, had_keys);
+  }
   // When requests get fewer, what a member does anyway must not pass for their work.
+  const double fewer = 1 - std::min(1.0, Ratio(after.requests * before.member_ms,
+                                               before.requests * after.member_ms));
   const double idle =
-      std::min(Ratio(before.processor_micros, 1000 * before.member_ms), kMostIdleUse) + kIdleSlack;
+      fewer * std::min(Ratio(before.processor_micros, 1000 * before.member_ms), kMostIdleUse) +
+      kIdleSlack;
   const auto [was, is] = each(&Traffic::processor_micros);
   if (is > kWorse * was + idle * Ratio(1000 * after.member_ms, after.requests)) {
     return fmt::format("a request computes for {:.2f} ms, not {:.2f}", is / 1000, was / 1000);
@@ -113,6 +122,7 @@ Reading Reading::Of(bson::View server_status) {
       .rejected = count("rejected"),
       .examined = count("documentsExamined"),
       .table_reads = count("tableReads"),
+      .written_keys = count("writtenKeys"),
       .processor_micros = static_cast<int64_t>(client::NumberIn(work, "processorSeconds") * 1e6),
       .cores = count("cores")};
 }
@@ -139,6 +149,7 @@ Traffic Traffic::Between(const Readings& earlier, const Readings& later) {
     traffic.rejected += now.rejected - then.rejected;
     traffic.examined += now.examined - then.examined;
     traffic.table_reads += now.table_reads - then.table_reads;
+    traffic.written_keys += now.written_keys - then.written_keys;
     traffic.processor_micros += micros;
     traffic.busiest_percent =
         std::max(traffic.busiest_percent, static_cast<int64_t>(Ratio(micros, 10 * ms * now.cores)));

@@ -1,9 +1,10 @@
 // Judges whether a change has harmed a set, from its traffic before and after. No I/O.
 //
 // Latency alone cannot tell harm from a noisy neighbour or the morning's peak. But those do not
-// make a request examine more documents, read more blocks or compute for longer, and a neighbour
-// leaves a member less of its cores, not more. So slowness counts only if the set's own work
-// explains it. Rejected requests count by themselves. Either must last for most of five slices.
+// make a request examine more documents, read more blocks, write more keys or compute for longer,
+// and a neighbour leaves a member less of its cores, not more. So slowness counts only if the set's
+// own work explains it. Rejected requests count by themselves. Either must last for most of five
+// slices.
 #pragma once
 
 #include <cstdint>
@@ -28,6 +29,7 @@ struct Reading {
   int64_t rejected = 0;
   int64_t examined = 0;
   int64_t table_reads = 0;
+  int64_t written_keys = 0;
   int64_t processor_micros = 0;
   int64_t cores = 1;
 };
@@ -50,6 +52,7 @@ struct Traffic {
   int64_t rejected = 0;
   int64_t examined = 0;
   int64_t table_reads = 0;
+  int64_t written_keys = 0;
   int64_t processor_micros = 0;
   int64_t busiest_percent = 0;  // Of any one member's cores.
 };
@@ -69,6 +72,7 @@ void Fields(Traffic& traffic, auto&& field) {
   field("rejected", traffic.rejected);
   field("documentsExamined", traffic.examined);
   field("tableReads", traffic.table_reads);
+  field("writtenKeys", traffic.written_keys);
   field("processorMicros", traffic.processor_micros);
   field("busiestPercent", traffic.busiest_percent);
 }

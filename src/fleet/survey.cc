@@ -260,10 +260,10 @@ class Surveyor {
       if (!sizes) continue;
       cost.free_bytes =
           std::min(cost.free_bytes.value_or(INT64_MAX), ToInteger(Field(*sizes, "freeBytes")));
-      // Until compactions have run, the disk holds both versions.
+      // Until compactions have run, and while they do, the disk holds the old versions too.
       const double each =
           NumberIn(*sizes, "documentBytes") / std::max(NumberIn(*sizes, "documents"), 1.0);
-      cost.needed_bytes = change.updates ? static_cast<int64_t>(count * each) : 0;
+      cost.needed_bytes = static_cast<int64_t>(count * each);
       cost.most_seconds =
           std::max(cost.most_seconds,
                    kMarkerSeconds + NumberIn(*sizes, "documents") / kMostChangesPerSecond);

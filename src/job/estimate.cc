@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
-#include "job/migration/part_sizes.h"
-
 namespace underway::job {
 namespace {
 
-// Rough: whoever shows a time gives a range around it.
+// Rough, so whoever shows a time gives a range. See journal/design/changing-a-fleet.md.
 constexpr double kSecondsPerRow = 0.15e-6;
 constexpr double kSecondsPerKeyByte = 4e-9;
 constexpr double kSecondsPerMigratedEntry = 0.5e-6;
@@ -24,14 +22,15 @@ Estimate EstimateBuild(const store::CollectionView& collection, const catalog::I
                           kSecondsPerKeyByte * static_cast<double>(room) / 2};
 }
 
-Estimate EstimateMigration(const store::CollectionView& collection, const catalog::Format& to) {
+Estimate EstimateMigration(const store::CollectionView& collection, const catalog::Format& to,
+                           const DiskRoom& room) {
   if (collection.format() == to) return {};
   const uint64_t live = LiveBytes(collection);
   const uint64_t growth = CopySizes::GrowthTo(collection, to);
-  const uint64_t beside = live * 3 / 2 + growth;
+  const auto [beside, in_parts] = RoomToMigrate(collection, growth, room);
   const auto entries = collection.count() * (std::ssize(collection.ReadyIndexes()) + to.version);
   return {.needed_bytes = beside,
-          .least_bytes = std::min(beside, PartSizes::Of(collection, growth).RoomToBegin()),
+          .least_bytes = std::min(beside, in_parts),
           .written_bytes = 2 * (live + growth),
           .core_seconds = kSecondsPerMigratedEntry * static_cast<double>(entries) +
                           kSecondsPerMigratedByte * static_cast<double>(collection.bytes())};

@@ -16,6 +16,7 @@ struct Estimate {
 };
 
 Estimate EstimateBuild(const store::CollectionView& collection, const catalog::IndexSpec& spec);
-Estimate EstimateMigration(const store::CollectionView& collection, const catalog::Format& to);
+Estimate EstimateMigration(const store::CollectionView& collection, const catalog::Format& to,
+                           const DiskRoom& room);
 
 }  // namespace underway::job

@@ -101,10 +101,14 @@ PartSizes PartsOf(const store::CollectionView& collection, CopySizes& sizes) {
 }
 
 // A migration holds the new copy, and the runs that are not yet freed when it is nearly whole.
+uint64_t BesideBytes(const store::CollectionView& collection, uint64_t growth) {
+  return LiveBytes(collection) * 3 / 2 + growth;
+}
+
 uint64_t PeakBytes(const store::CollectionView& collection, const Work& work, CopySizes& sizes) {
   if (work.kind != Work::Kind::kMigrate) return BytesToBuild(collection, work.job).least;
   if (work.in_parts) return PartsOf(collection, sizes).RoomToBegin();
-  return LiveBytes(collection) * 3 / 2 + sizes.Growth(collection);
+  return BesideBytes(collection, sizes.Growth(collection));
 }
 
 // Of the old indexes that a migration's next copy lacks.
@@ -433,14 +437,10 @@ class Planner {
 
   // Of a migration that has not begun. It chooses the way, and returns the room which that needs.
   uint64_t ChooseWay(const store::CollectionView& collection, Work& work) const {
-    const uint64_t growth = inputs_.sizes->Growth(collection);
-    const uint64_t beside = CompactionGrowth(inputs_.room, LiveBytes(collection) + growth) +
-                            PeakBytes(collection, work, *inputs_.sizes);
+    const auto [beside, needed] =
+        RoomToMigrate(collection, inputs_.sizes->Growth(collection), inputs_.room);
     const bool fits = beside * (inputs_.sizes->HasOutgrown(work.job) ? 2 : 1) < inputs_.room.bytes;
     if (!inputs_.may_move || (fits && !inputs_.prefers_parts)) return beside;
-    const PartSizes parts = PartsOf(collection, *inputs_.sizes);
-    const uint64_t needed =
-        CompactionGrowth(inputs_.room, growth + parts.indexes) + parts.RoomToBegin();
     work.in_parts = needed < beside || inputs_.prefers_parts;
     return work.in_parts ? needed : beside;
   }
@@ -595,6 +595,14 @@ uint64_t RoomToBuild(const store::CollectionView& collection, const catalog::Ind
   Operation any_reads;
   any_reads.SetInline(false);
   return SampleBuild(collection, {&generator, 1}, any_reads).least;
+}
+
+MigrationRoom RoomToMigrate(const store::CollectionView& collection, uint64_t growth,
+                            const DiskRoom& room) {
+  const uint64_t live = LiveBytes(collection);
+  const PartSizes parts = PartSizes::Of(collection, growth);
+  return {.beside = CompactionGrowth(room, live + growth) + BesideBytes(collection, growth),
+          .in_parts = CompactionGrowth(room, growth + parts.indexes) + parts.RoomToBegin()};
 }
 
 DiskRoom DiskRoom::Of(const runtime::DiskLedger& ledger) {

@@ -116,6 +116,13 @@ bool IsComplete(const store::Snapshot& snapshot, const catalog::Job& job);
 // Without so much room for jobs, a build of that index would not begin.
 uint64_t RoomToBuild(const store::CollectionView& collection, const catalog::IndexSpec& spec);
 
+// The same for a migration that would make the collection larger by `growth`.
+struct MigrationRoom {
+  uint64_t beside = 0, in_parts = 0;
+};
+MigrationRoom RoomToMigrate(const store::CollectionView& collection, uint64_t growth,
+                            const DiskRoom& room);
+
 // The targets of a build or a migration that are begun and not complete.
 std::vector<store::Target> UnfinishedTargets(const catalog::Collection& definition,
                                              const store::Layout& layout, const Work& work);

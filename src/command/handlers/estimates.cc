@@ -6,7 +6,6 @@
 #include "job/engine.h"
 #include "job/estimate.h"
 #include "member/member.h"
-#include "runtime/disk_ledger.h"
 #include "runtime/machine.h"
 #include "store/store.h"
 
@@ -20,6 +19,7 @@ void Estimate(Call& call) {
   if (arguments.Has("index") ? arguments.Has("to") : arguments.Flag("scan")) {
     Fail(Code::kInvalidOptions, "estimateJob takes index or to, and scan only with index");
   }
+  const job::DiskRoom room = job::DiskRoom::Of(call.member().store().UpdateLedger());
   job::Estimate estimate;
   if (arguments.Has("index")) {
     const catalog::IndexSpec spec =
@@ -31,12 +31,12 @@ void Estimate(Call& call) {
           call.member().jobs().FindDuplicates(call.snapshot(), ns, spec, call.op()));
     }
   } else if (arguments.Has("to")) {
-    estimate = job::EstimateMigration(collection, ParseFormat(call, arguments["to"]));
+    estimate = job::EstimateMigration(collection, ParseFormat(call, arguments["to"]), room);
   }
   bson::Builder& reply = call.reply();
   reply.Add("documents", collection.count()).Add("documentBytes", collection.bytes());
   reply.Add("neededBytes", estimate.needed_bytes).Add("leastBytes", estimate.least_bytes);
-  reply.Add("freeBytes", call.member().store().UpdateLedger().RoomAtBest(runtime::Claim::kJobs));
+  reply.Add("freeBytes", room.bytes);
   reply.Add("writtenBytes", estimate.written_bytes).Add("coreSeconds", estimate.core_seconds);
   const runtime::Machine machine = runtime::Machine::Read(call.member().options().directory);
   reply.Add("cores", machine.threads());

@@ -5,6 +5,7 @@ import copy
 import datetime
 import itertools
 import json
+import os
 import random
 import re
 import subprocess
@@ -14,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import BINARY, TIMEOUT, underway, wait_until
 from locked_set import make_locked_set, root_uri
+from replica_tools import preload
 
 ROWS = 20_000
 NS = "shop.invoices"
@@ -248,6 +250,25 @@ def test_a_dry_run_of_a_plain_index_finds_what_aborts_its_build(make_set, key, o
         result = underway(*create, *flags, check=False)
         assert result.returncode == 1 and "12345" in result.stderr, result.stderr
         members.members[0].restart()  # From then on, columns hold the documents.
+
+
+def test_a_dry_run_knows_when_a_job_would_wait_for_room(make_set):
+    members = make_set(1)
+    [member] = members.members
+    members.client.shop.c.insert_many(
+        {"v": os.urandom(5000), "w": [1, 2, 3, 4]} for _ in range(4000)
+    )
+    member.stop()
+    used = sum(path.stat().st_size for path in member.dir.rglob("*"))
+    preload(member, "small_disk")
+    # Jobs pause below 192 MiB and the store's size, and may take the room of old log.
+    member.env |= {"DISK_DIR": str(member.dir), "DISK_BYTES": str(used + (212 << 20))}
+    members.start()
+    create = ("index", "create", "shop.c", "w,v", "--uri", members.uri)
+    result = underway(*create, "--dry-run", check=False)
+    assert result.returncode == 1 and f"{member.address} needs" in result.stdout
+    underway(*create, "--no-wait")
+    wait_until(lambda: "waiting for disk space" in member.jobs()[0].get("note", ""))
 
 
 def test_the_surveys_own_queries_do_not_count_as_the_use_of_an_index(fleet):

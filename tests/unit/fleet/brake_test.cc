@@ -18,6 +18,7 @@ constexpr Traffic kUsual{.member_ms = 1000,
                          .rejected = 5,
                          .examined = 10'000,
                          .table_reads = 100,
+                         .written_keys = 4000,
                          .processor_micros = 100'000,
                          .busiest_percent = 10};
 
@@ -30,7 +31,7 @@ Verdict After(const std::function<void(Traffic&)>& change, size_t slices = kSlic
 void Slow(Traffic& traffic) { traffic.reads = {6000, 40'000}; }
 
 TEST(Brake, SlownessIsHarmIfTheSetsOwnWorkExplainsIt) {
-  for (int64_t Traffic::* work : {&Traffic::examined, &Traffic::table_reads,
+  for (int64_t Traffic::* work : {&Traffic::examined, &Traffic::table_reads, &Traffic::written_keys,
                                   &Traffic::processor_micros, &Traffic::busiest_percent}) {
     const auto more = [work](Traffic& traffic) { traffic.*work *= 9; };
     EXPECT_FALSE(After(more).harm);
