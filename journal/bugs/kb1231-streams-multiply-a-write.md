@@ -10,3 +10,5 @@ event is taken back and waits. Failing it as an overload was rejected, since dri
 Each filtered stream still read every event of a large statement for itself, so one of 500,000 documents delayed 300 streams by a minute. The hashes that
 let streams pass over ordinary entries covered only the commit's namespace. Now the first stream to read a piece keeps the hashes of its writes in the chunk, and
 the others go straight to their own events. `test_filtered_streams_pass_over_the_events_of_a_large_statement` counts the events that they look at.
+
+A filter on a looked-up document must go by a version no older than the request. So such streams share hashes only with those that asked before the hashes were made, and that part stays a known issue.

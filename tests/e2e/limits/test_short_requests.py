@@ -102,7 +102,7 @@ def test_a_batch_that_holds_much_waits_for_a_place_within_its_time_limit(shop):
     with running(shop.client, lambda: shop.aggregate(endless, comment="long"), THREADS):
         wait_until(waits, "every place to be taken")
         assert shop.c.count_documents({"_id": {"$lt": 1000}}) == 1000
-    wait_until(lambda: not waits(), "a free place")
+    assert len(list(shop.aggregate([*numbers, {"$limit": 1}], batchSize=0))) == 1
 
 
 def test_small_batches_pass_long_statements(shop):

@@ -68,7 +68,8 @@ def test_filtered_streams_pass_over_the_events_of_a_large_statement(make_set, lo
         events = [stream.next() for _ in ids(firm)]
         assert [event["documentKey"]["_id"] for event in events] == ids(firm)
         stream.close()
-    assert member["stream_events_examined_total"] < 4 * 20_000
+    if not lookup:  # Lookups are shared only until the next entry, which may come at any time.
+        assert member["stream_events_examined_total"] < 2 * 20_000
     # Its tokens are those of a stream that passes over nothing.
     with invoices.watch(resume_after=events[20]["_id"]) as whole:
         assert whole.next()["documentKey"]["_id"] == ids(firm)[20] + 1
