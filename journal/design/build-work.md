@@ -55,8 +55,7 @@ for each entry, and about twelve passes went over it.
 moves those records, so nothing is read at random afterwards, and the keys are made in order. Any row of another shape goes to the old buffer, and the two are
 merged into one run. So the fast way needs to know nothing of arrays, nulls, mixed types or recent writes.
 
-It replaced the *pattern* of `PlainEntry`, which served the same rows. It does not serve doubles or decimals, whose hints vary with the value, nor a key whose
-unpacked part passes 30 bytes, a filter, a collation, or several indexes at once.
+It replaced the *pattern* of `PlainEntry`, which served the same rows. It has since come to serve [more kinds of index](#more-kinds-of-index).
 
 ## Fewer bytes in runs
 
@@ -93,14 +92,63 @@ evicted four times a second. Each row is one unique build, on a busy machine.
 Traffic read about 4 MB/s and wrote 0.9. The limit is the columns and then the index at what that leaves, about 7 + 15 s, so the second row is 1.4 times the
 limit. The last row's extra bytes were not traced. A compaction is the likely cause. That plain build took 25 s, against a limit of 13.
 
+## More kinds of index
+
+The fast way served one index without a filter, over integers, dates and short or repeated strings. Twenty-three kinds of index were timed on one member, over 12 million invoices
+and a million documents of each of `tools/shapes.py`'s collections. The figures are the whole process's nanoseconds for each document, on three cores of a machine at a load of 100.
+The two versions took turns, and each cell has both runs. A difference under 15% means nothing.
+
+| Index | Before | After |
+|---|--:|--:|
+| `{firm, status, due}`, fully compacted | 318; 303 | 227; 240 |
+| The same, with 5% of the documents updated in younger tables | 250; 258 | 290; 265 |
+| Unique, with `number`, fully compacted | 476; 461 | 378; 414 |
+| Three indexes at once | 911; 909 | 575; 580 |
+| A filter that no document passes | 228; 201 | 59; 58 |
+| A decimal | 654; 615 | 383; 374 |
+| A double | 469; 442 | 317; 284 |
+| An ObjectId and a date | 495; 439 | 405; 387 |
+| A URL of about 45 bytes | 621; 570 | 571; 599 |
+| An array of 3.5 strings | 1,391; 1,301 | 1,368; 1,279 |
+| A field of mixed types, after two strings | 558; 501 | 526; 552 |
+
+| Change | What it gains |
+|---|---|
+| **A scan with one input counts as alone at its key.** It did not, so a fully compacted collection was read, and sorted, in batches of one row | The first and third rows, and part of the next four, which ran on the same data. It does nothing where tables overlap, as the second row shows, so the main job does not gain |
+| **A batch is a mask of 64 rows** (`job/rows.h`), and each index has a buffer of its own. A row that does not fit is left to the general way, and no longer ends the batch | Several indexes, and sparse ones |
+| **A filter is judged on the columns,** a field at a time, and a repeated string once | Filters. A filter that every document passes fell from 391 to 217, in one run |
+| **Doubles and decimals are numbers too.** Their bits, or their coefficient, order the values of one *variant*: whole or not, or one exponent | Those two rows |
+| **Records of up to eight words,** sized for 97% of the rows | Perhaps 15% for the ObjectId. Nothing for the URL, since moving 64 bytes costs what the general way does |
+
+The profile found the first change: the merge of the scan's inputs showed in a collection that had nothing to merge, and the sort's per-batch work was a quarter of the whole.
+
+**Why a unique build costs 1.6 times as much** is not its uniqueness, but its key. The field `number` is a string of distinct values, so an entry takes 28 bytes in a run and not 13, and
+29 in the index and not 12. That is the 2.7 GB for 50 million. The kernel's share rises from 13% to 21%, and records have four words and not two. Decoding the strings takes about
+5%, and the filters of the keys about 6%. The verdict does not show.
+
 ## What stands in the way
 
-The profile is flat: no function has a tenth. The stand-alone sorter writes no runs and no tables in RocksDB's format, and those are about 100 ns with the
-kernel's part. Two steps are left, and both are large:
+The profile is flat. These are the shares of a plain build of compacted data.
 
-- **Merge the records, not the keys.** A run of packed words would be half the size with no compression, and a key would be made once, for its table. But each run
-  has its own ranges and ranks, so the job would need one dictionary, kept in its checkpoint.
-- **Decode columns straight into records.** Each value is now unpacked to 64 bits, stored as BSON with a slot, and read again, for about 45 ns in all.
+| Part | Share |
+|---|--:|
+| Reading and decoding columns | 16% |
+| Making records | 11% |
+| Sorting them | 12% |
+| Making keys, and writing runs | 15% |
+| Merging runs | 12% |
+| Writing tables, with the kernel's part | 24% |
 
-On five machines at half the peak, a plain build of 50 million took 11 to 15 core-seconds, and a unique one 24 to 25. The workers waited for a core for 60% of the time,
-while over a core was idle. So there the larger factor is now where they run, and not what they do.
+Two steps were planned and are not built, since the profile promises less than was thought:
+
+- **Decode columns straight into records.** It would spare the lists of 64-bit integers and the slots, about 8%.
+- **Merge the records, not the keys.** It would spare writing and reading the runs' keys, about 15%. Each run has its own ranges and ranks, so the job would need one dictionary, which
+  members that share a scan would have to agree on.
+
+Together they would leave about 180 ns here, against the stand-alone sorter's 140, which writes no tables.
+
+**Overlays still cost 1.3 to 1.5 times,** where the target is 1.1. With a fifth of a million orders changed, `{status, createdAt}` went from about 280 to 420, and `{createdAt}`, which the
+overlays do not touch, from 255 to 350. So most of the cost is not the folding. It is that each overlay cuts the batch and passes through the merge of the scan's inputs. The next step is to hand the
+sorter a window of a group with a mask of the superseded rows, and the younger rows as batches of their own. Records would then have to be sorted by their document keys too.
+
+Arrays and collations take the general way, at about 350 ns for each entry and 700 for each document.

@@ -1,5 +1,7 @@
 #include "job/sharing/shared_scan.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -59,10 +61,12 @@ SharedScan::SharedScan(const Environment& env, Exchange& exchange, const Segment
       shares_(std::ranges::find(voters_, exchange.peers().self) - voters_.begin(), voters_.size()),
       distrusted_(state.distrusted.begin(), state.distrusted.end()) {
   if (state.whole_documents) shares_.Retract();
+  absl::Cleanup stop = [this] { StopTaking(); };  // If a thread cannot be started.
   for (size_t peer = 0; peer < voters_.size(); ++peer) {
     if (voters_[peer] != exchange.peers().self)
       threads_.emplace_back([this, peer] { Follow(peer); });
   }
+  std::move(stop).Cancel();
   exchange_.Open(job_, [this](const Request& request) { return Answer(request); });
 }
 
