@@ -110,16 +110,17 @@ void CoreKeeper::Look() {
   }
   const Seconds before = std::exchange(used_, ProcessorTime(CLOCK_PROCESS_CPUTIME_ID));
   queue_.SetCeiling({.cores = cores_, .quota = quota_});
-  queue_.SetShares(SharesFor(scheduler_.backlogs()));
+  queue_.SetBacklogs(scheduler_.backlogs());
   queue_.Observe(elapsed, (used_ - before) / elapsed, demands);
 
   for (const Priority priority : kPriorities) {
     const CoreGrant grant = queue_.GrantOf(priority);
     Group& group = groups_[priority];
     group.rate = grant.rate;
-    group.idle_rate = grant.idle_rate;
+    group.idle_rate = grant.may_idle ? grant.idle_rate : grant.rate;
+    group.may_idle = grant.may_idle;
     group.overdue = grant.overdue;
-    if (!grant.overdue) continue;
+    if (grant.may_idle) continue;
     // A starved thread could not do this for itself.
     for (const BackgroundThread* thread : threads_) {
       if (thread->priority_ == priority && thread->idles_) SetUsualClass(thread->id_);
@@ -132,13 +133,15 @@ void CoreKeeper::Look() {
 }
 
 void CoreKeeper::Spread() {
-  const auto count =
-      static_cast<size_t>(std::ranges::count(threads_, true, &BackgroundThread::idles_));
-  if (count == 0) return;
+  const auto idles = [this](const BackgroundThread* thread) {
+    return thread->idles_ && groups_[thread->priority_].may_idle;
+  };
+  const auto count = static_cast<size_t>(std::ranges::count_if(threads_, idles));
   const cpu_set_t all = AllowedCores();
   size_t number = rotation_;
   for (const BackgroundThread* thread : threads_) {
-    if (thread->idles_) Confine(thread->id_, PartOfCores(all, number++, count));
+    if (thread->idles_)
+      Confine(thread->id_, idles(thread) ? PartOfCores(all, number++, count) : all);
   }
 }
 
@@ -167,8 +170,8 @@ void BackgroundThread::BeginIdling() {
     idles_ = true;
   }
   PrepareForIdleClass();
-  lifts_ = group_.lifts - 1;  // If it is overdue now, it enters at the end of a later slice.
-  if (!overdue()) EnterIdleClass();
+  lifts_ = group_.lifts - 1;  // If it may not enter now, it does after a later slice.
+  if (in_idle_class()) EnterIdleClass();
 }
 
 void BackgroundThread::EndIdling() {

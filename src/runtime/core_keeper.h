@@ -44,6 +44,7 @@ class CoreKeeper {
   struct Group {
     std::atomic<double> rate = 0;
     std::atomic<double> idle_rate = 0;
+    std::atomic<bool> may_idle = true;
     std::atomic<bool> overdue = false;
     std::atomic<uint64_t> lifts = 0;  // How often its threads were taken out of the idle class.
     std::atomic<Deadline> paid_until;
@@ -80,11 +81,11 @@ class BackgroundThread {
   BackgroundThread(const BackgroundThread&) = delete;
   BackgroundThread& operator=(const BackgroundThread&) = delete;
 
-  // From now on it is in the idle class unless it is overdue, if this process may use that class.
+  // From now on it is in the idle class whenever the queue and the kernel allow that.
   void BeginIdling();
   // It has the usual class and all cores again.
   void EndIdling();
-  bool in_idle_class() const { return lifts_ && !overdue(); }
+  bool in_idle_class() const { return lifts_ && group_.may_idle; }
   bool overdue() const { return group_.overdue; }
 
   // Accounts for the processor time since the last call, and returns when the thread may go on.

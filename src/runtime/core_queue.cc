@@ -22,6 +22,13 @@ void CoreQueue::SetCeiling(const Machine& machine) {
   cores_ = has_quota_ ? kQuotaShare * machine.quota : machine.cores;
 }
 
+// A build of a few seconds must get the cores although level 0 is half full, as it often is after
+// a load or another job. So here compactions pass jobs only at a backlog of 0.8.
+void CoreQueue::SetBacklogs(Backlogs backlogs) {
+  backlogs.compactions = std::pow(backlogs.compactions, 4);
+  shares_ = SharesFor(backlogs);
+}
+
 void CoreQueue::Observe(Seconds elapsed, double all, const ByPriority<CoreDemand>& demands) {
   const double weight = std::min(1.0, elapsed / kMemory);
   for (const Priority priority : kPriorities) {
@@ -40,12 +47,15 @@ void CoreQueue::Observe(Seconds elapsed, double all, const ByPriority<CoreDemand
 CoreGrant CoreQueue::GrantOf(Priority priority) const {
   const double least = floor(priority);
   if (accounts_[priority].owed > Seconds::zero()) {
-    return {.rate = kCatchUpPace * least, .idle_rate = kCatchUpPace * least, .overdue = true};
+    return {.rate = kCatchUpPace * least, .may_idle = false, .overdue = true};
   }
   double left = cores_;
   for (const Priority other : kPriorities) {
     const double lead = shares_[other].weight - shares_[priority].weight;
     if (lead > 0 || (lead == 0 && other < priority)) left -= accounts_[other].wanted;
+  }
+  if (priority == Priority::kFlush && shares_[priority].weight > shares_[Priority::kJob].weight) {
+    return {.rate = std::max(left - requests_, kCatchUpPace * least), .may_idle = false};
   }
   const double rate = std::max(left - (1 + kHeadroom) * requests_, least);
   return {.rate = rate, .idle_rate = has_quota_ ? rate : std::max(left, least)};

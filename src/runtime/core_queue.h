@@ -6,7 +6,8 @@
 // quota, or where its threads are in the usual class and must leave requests room.
 //
 // The kernel promises the idle class nothing. A priority that stays below its floor is *overdue*:
-// it then works in the usual class, a little above its floor, until it has caught up.
+// it then works in the usual class, a little above its floor, until it has caught up. A flush
+// that outweighs jobs works there too: it is one thread, and so could have only one core's gaps.
 //
 // Invariant: no rate is below its floor, so all work ends. No clock; not thread-safe.
 #pragma once
@@ -25,6 +26,7 @@ struct CoreDemand {
 struct CoreGrant {
   double rate = 0;       // In cores, for threads in the usual class.
   double idle_rate = 0;  // And for those in the idle class.
+  bool may_idle = true;
   bool overdue = false;
 };
 
@@ -32,12 +34,14 @@ class CoreQueue {
  public:
   explicit CoreQueue(const Machine& machine) { SetCeiling(machine); }
   void SetCeiling(const Machine& machine);
-  void SetShares(const ByPriority<Share>& shares) { shares_ = shares; }
+  void SetBacklogs(Backlogs backlogs);
 
   // In the last `elapsed`, the whole process has used `all` cores, and background work this.
   void Observe(Seconds elapsed, double all, const ByPriority<CoreDemand>& demands);
 
   CoreGrant GrantOf(Priority priority) const;
+  // In cores.
+  double floor(Priority priority) const { return shares_[priority].floor * cores_; }
 
  private:
   // Most shortages are briefer than this, and cost less than leaving the idle class would.
@@ -47,8 +51,6 @@ class CoreQueue {
     double wanted = 0;       // Of late.
     Seconds owed = -kGrace;  // In time at the floor's rate.
   };
-
-  double floor(Priority priority) const { return shares_[priority].floor * cores_; }
 
   double cores_ = 1;
   bool has_quota_ = false;

@@ -36,7 +36,7 @@ class CoreQueueTest : public testing::Test {
     double idle_threads = 0;
     for (const Priority each : kPriorities) {
       const CoreGrant grant = queue_.GrantOf(each);
-      idle[each] = privileged_ && !grant.overdue;
+      idle[each] = privileged_ && grant.may_idle;
       lifted_[each] = lifted_[each] || grant.overdue;
       demands[each] = {std::min(threads_[each], idle[each] ? grant.idle_rate : grant.rate),
                        threads_[each]};
@@ -62,9 +62,7 @@ class CoreQueueTest : public testing::Test {
     return demands;
   }
 
-  double Floor(Priority priority, const Backlogs& backlogs = {}) const {
-    return SharesFor(backlogs)[priority].floor * cores_;
-  }
+  double Floor(Priority priority) const { return queue_.floor(priority); }
 
   double cores_ = 8;
   CoreQueue queue_{{.cores = 8}};
@@ -121,9 +119,9 @@ TEST_F(CoreQueueTest, ALargerBacklogNeverGetsLess) {
     double last = 0;
     for (int tenths = 0; tenths <= 10; ++tenths) {
       const Backlogs backlogs{.compactions = tenths / 10.0};
-      queue_.SetShares(SharesFor(backlogs));
+      queue_.SetBacklogs(backlogs);
       const ByPriority<double> got = Run();
-      EXPECT_GT(got[kUpkeep], std::max(last, Floor(kUpkeep, backlogs)) - 0.03) << tenths;
+      EXPECT_GT(got[kUpkeep], std::max(last, Floor(kUpkeep)) - 0.03) << tenths;
       EXPECT_GT(got[kJob], Floor(kJob) - 0.03) << tenths;
       last = got[kUpkeep];
     }
@@ -131,13 +129,27 @@ TEST_F(CoreQueueTest, ALargerBacklogNeverGetsLess) {
   }
 }
 
-TEST_F(CoreQueueTest, AFlushThatAJobAwaitsComesBeforeIt) {
-  privileged_ = false;
-  requests_ = 5;
-  threads_[kFlush] = 1;
+// In the idle class it got a part of one core's gaps, and builds waited for it for half a minute.
+TEST_F(CoreQueueTest, AFlushThatIsAwaitedOrLateGetsAWholeCore) {
+  requests_ = 6.5;
+  threads_ = {{/*flush=*/1, /*job=*/8, /*copy=*/0, /*upkeep=*/4}};
+  for (const bool privileged : {true, false}) {
+    privileged_ = privileged;
+    for (const Backlogs backlogs : {Backlogs{.flush_is_awaited = true}, {.flushes = 0.5}}) {
+      queue_.SetBacklogs(backlogs);
+      EXPECT_NEAR(Run()[kFlush], 1, 0.01);
+    }
+  }
+}
+
+TEST_F(CoreQueueTest, AJobComesBeforeCompactionsUntilLevel0IsNearlyFull) {
+  requests_ = 6;
   threads_[kJob] = 8;
-  queue_.SetShares(SharesFor({.flush_is_awaited = true}));
-  EXPECT_NEAR(Run()[kFlush], 1, 0.01);
+  threads_[kUpkeep] = 6;
+  queue_.SetBacklogs({.compactions = 0.6});
+  EXPECT_GT(Run()[kJob], 1.65);
+  queue_.SetBacklogs({.compactions = 0.9});
+  EXPECT_GT(Run()[kUpkeep], 1.2);
 }
 
 TEST_F(CoreQueueTest, OnFullCoresEachGetsItsFloorAndNoMore) {
