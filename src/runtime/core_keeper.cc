@@ -169,7 +169,6 @@ void BackgroundThread::BeginIdling() {
     if (!*keeper_.may_idle_) return;
     idles_ = true;
   }
-  PrepareForIdleClass();
   lifts_ = group_.lifts - 1;  // If it may not enter now, it does after a later slice.
   if (in_idle_class()) EnterIdleClass();
 }
@@ -177,7 +176,6 @@ void BackgroundThread::BeginIdling() {
 void BackgroundThread::EndIdling() {
   if (!std::exchange(lifts_, std::nullopt)) return;
   SetUsualClass(id_);
-  LeaveIdleArena();
   {
     const std::lock_guard lock(keeper_.mutex_);
     idles_ = false;

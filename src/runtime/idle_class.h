@@ -9,11 +9,8 @@ namespace underway::runtime {
 // Only a privileged process may leave the class, so in any other no thread should enter it.
 bool MayUseIdleClass();
 
-// These three are for the calling thread.
-void PrepareForIdleClass();
+// For the calling thread.
 void EnterIdleClass();
-void LeaveIdleArena();
-
 void SetUsualClass(pid_t thread);
 
 }  // namespace underway::runtime
