@@ -54,8 +54,8 @@ CoreGrant CoreQueue::GrantOf(Priority priority) const {
     const double lead = shares_[other].weight - shares_[priority].weight;
     if (lead > 0 || (lead == 0 && other < priority)) left -= accounts_[other].wanted;
   }
-  if (priority == Priority::kFlush && shares_[priority].weight > shares_[Priority::kJob].weight) {
-    return {.rate = std::max(left - requests_, kCatchUpPace * least), .may_idle = false};
+  if (shares_[priority].weight > shares_[Priority::kJob].weight) {
+    return {.rate = std::max(left - requests_, least), .may_idle = false};
   }
   const double rate = std::max(left - (1 + kHeadroom) * requests_, least);
   return {.rate = rate, .idle_rate = has_quota_ ? rate : std::max(left, least)};

@@ -6,8 +6,9 @@
 // quota, or where its threads are in the usual class and must leave requests room.
 //
 // The kernel promises the idle class nothing. A priority that stays below its floor is *overdue*:
-// it then works in the usual class, a little above its floor, until it has caught up. A flush
-// that outweighs jobs works there too: it is one thread, and so could have only one core's gaps.
+// it then works in the usual class, a little above its floor, until it has caught up. Upkeep
+// that outweighs jobs works there too. It is often one thread, which could have only one core's
+// gaps.
 //
 // Invariant: no rate is below its floor, so all work ends. No clock; not thread-safe.
 #pragma once

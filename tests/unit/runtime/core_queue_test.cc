@@ -149,7 +149,9 @@ TEST_F(CoreQueueTest, AJobComesBeforeCompactionsUntilLevel0IsNearlyFull) {
   queue_.SetBacklogs({.compactions = 0.6});
   EXPECT_GT(Run()[kJob], 1.65);
   queue_.SetBacklogs({.compactions = 0.9});
-  EXPECT_GT(Run()[kUpkeep], 1.2);
+  EXPECT_NEAR(Run()[kUpkeep], 2, 0.01);
+  threads_[kUpkeep] = 1;
+  EXPECT_NEAR(Run()[kUpkeep], 1, 0.01);
 }
 
 TEST_F(CoreQueueTest, OnFullCoresEachGetsItsFloorAndNoMore) {
