@@ -62,6 +62,8 @@ From the first step 5 an abort finishes the migration and then migrates back, se
 ### What reading and running it found
 
 - **A phantom row in old snapshots.** The first code gave ingests no sequence numbers, since RocksDB numbers any table that hides an entry. But a locator table that only *adds* keys got none, so an old cursor saw a later insert. A model-run review found it before it landed. `AnOldSnapshotSeesNoDocumentThatALaterTableOnlyAdds` tests it.
+- **A part did not take a level of its own.** RocksDB ingests into no level above the highest in use, so each part went to level 0. There it was rewritten, and with 70 tables it slowed apply to 16 KiB a second for a moment.
+  Only a run with 5 million documents showed it. Now a round ingests one table first, and rewrites that into the next free level (`PickWayForIngests`). If none is free, it waits while level 0 is high.
 - **The picker would have merged after every part,** which is quadratic. It takes upper levels for newer versions of what lies beneath. It now leaves a prefix that a job fills alone, until a level is needed.
 - **A part takes the room on purpose,** which read as a tight disk. That ended the hold on upkeep, and had the sweeper rewrite both copies. The first capped run moved 10 times its store. Upkeep is now held during parts unless the disk is full.
 - **Whole tables are too coarse in a small store.** A part ends with a table if it can, and otherwise the table that spans F is rewritten without the freed keys.

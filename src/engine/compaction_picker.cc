@@ -102,6 +102,19 @@ class Picker {
     return merge ? std::optional(Plan(*merge)) : std::nullopt;
   }
 
+  std::optional<CompactionPlan> WayForIngests() const {
+    const Tables level0 = levels_[0];
+    if (std::ranges::none_of(level0, [this](const ListedTable& table) { return Fills(table); })) {
+      return std::nullopt;
+    }
+    Merge merge(level0.last(1));
+    while (merge.output < last_ && merge.Overlapping(levels_[merge.output + 1]).empty()) {
+      ++merge.output;
+    }
+    // Level 1 would only be merged again.
+    return merge.busy || merge.output < 2 ? std::nullopt : std::optional(Plan(merge));
+  }
+
   uint64_t Debt() const {
     const double excess = std::max(0.0, waiting_ - allowed_) / kMostWaitingShare;
     return static_cast<uint64_t>(excess) + (Level0IsDue() ? BytesOf(levels_[0]) : 0);
@@ -313,6 +326,11 @@ class Picker {
 
 std::optional<CompactionPlan> PickCompaction(const Levels& levels, const CompactionLimits& limits) {
   return Picker(levels, limits).Pick();
+}
+
+std::optional<CompactionPlan> PickWayForIngests(const Levels& levels,
+                                                const CompactionLimits& limits) {
+  return Picker(levels, limits).WayForIngests();
 }
 
 uint64_t CompactionDebt(const Levels& levels, const CompactionLimits& limits) {

@@ -68,6 +68,12 @@ struct CompactionLimits {
 
 std::optional<CompactionPlan> PickCompaction(const Levels& levels, const CompactionLimits& limits);
 
+// While level 0 has a table of a prefix that is being filled: puts its oldest table, alone, as low
+// as it overlaps nothing. RocksDB ingests into no level above the highest in use, so this opens
+// one.
+std::optional<CompactionPlan> PickWayForIngests(const Levels& levels,
+                                                const CompactionLimits& limits);
+
 // Roughly what must be rewritten before PickCompaction finds nothing, even without a hold.
 uint64_t CompactionDebt(const Levels& levels, const CompactionLimits& limits);
 

@@ -5,6 +5,7 @@
 #include "engine/overlay_sizes.h"
 #include "engine/partitioner.h"
 #include "engine/properties.h"
+#include "engine/stalls.h"
 #include "runtime/task.h"
 
 namespace underway::engine {
@@ -64,6 +65,22 @@ bool Compactor::CompactOnce() {
   lock.lock();
   for (const std::string& table : plan->tables) claimed_.erase(table);
   return done;
+}
+
+bool Compactor::MakeWayForIngests() {
+  while (CountTables(db_, family_, 0) > 0) {
+    std::unique_lock lock(mutex_);
+    const std::optional<CompactionPlan> plan = PickWayForIngests(List(), hooks_.limits());
+    if (!plan) break;
+    claimed_.insert(plan->tables[0]);
+    lock.unlock();
+    const bool done = Run(*plan, 1);
+    lock.lock();
+    claimed_.erase(plan->tables[0]);
+    Wake();                  // It begins nothing while a table is claimed.
+    if (!done) return true;  // Perhaps for lack of room, which only the end of the job gives.
+  }
+  return CountTables(db_, family_, 0) <= kManyTables || idle();
 }
 
 Levels Compactor::List() const {

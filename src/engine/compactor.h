@@ -33,6 +33,9 @@ class Compactor {
   void Wake();
   // Before that, if a flush has brought overlays. They can make a short level 0 due.
   void NoteOverlays() { new_overlays_ = true; }
+  // Between ingests above other tables. Runs PickWayForIngests' plans on the calling thread. False
+  // if level 0 is still high and being compacted, so that more tables could stall writes.
+  bool MakeWayForIngests();
   // Once RocksDB's background work has been cancelled.
   void Stop() { threads_.Stop(); }
 

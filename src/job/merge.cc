@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
+#include <thread>
 #include <utility>
 
 #include "job/drain.h"
@@ -37,6 +39,7 @@ constexpr size_t kReferencesPerFetch = 8;
 constexpr size_t kBytesPerRandomRead = 64 << 10;  // So a round ends in time on a slow disk too.
 constexpr size_t kTablesPerIngest = 16;  // Apply pauses for each ingest, and longer for more.
 constexpr size_t kTablesPerPacedIngest = 2;
+constexpr std::chrono::milliseconds kLevel0Pause(200);
 
 constexpr uint64_t kLeastSidePieceBytes = 1 << 20;
 
@@ -80,6 +83,24 @@ void Ingest(const Environment& env, std::span<store::TableWriter> tables,
                   {0, static_cast<double>(count + 1) * runtime::kOperationsPerFile}, [] {});
     env.store.Ingest(tables.first(count), flush);
     env.memory.ReturnFreedPages();
+    tables = tables.subspan(count);
+  }
+}
+
+// For tables that lie above earlier ones. The first goes alone, since it may have to be rewritten.
+void IngestAbove(const Environment& env, std::span<store::TableWriter> tables) {
+  const std::function<bool()> cancelled = env.TaskOptions().cancelled;
+  for (size_t count = 1; !tables.empty(); count = std::min(tables.size(), kTablesPerIngest)) {
+    Ingest(env, tables.first(count), store::Store::Flush::kFirst);
+    std::set<store::Family> families;
+    for (const store::TableWriter& table : tables.first(count)) {
+      families.insert(table.target().family);
+    }
+    for (const store::Family family : families) {
+      while (!env.store.MakeWayForIngests(family) && !cancelled()) {
+        std::this_thread::sleep_for(kLevel0Pause);
+      }
+    }
     tables = tables.subspan(count);
   }
 }
@@ -413,7 +434,11 @@ void MergePass::Merge(std::span<const store::Target> targets,
   speed_.EndRound();
   std::optional<store::Witness> latest =
       tables.empty() ? witness : WitnessOf(env_.store, tables.back());
-  Ingest(env_, tables, flush);
+  if (holds_ == store::TableWriter::Holds::kChanges) {
+    IngestAbove(env_, tables);
+  } else {
+    Ingest(env_, tables, flush);
+  }
   witness = std::move(latest);
   left.Remove(round.done());
   runs.Trim(left);

@@ -105,6 +105,9 @@ class Store {
   // then freed if their target is lost too. If it is not, its job must notice them.
   enum class Flush { kFirst, kSkip };
   void Ingest(std::span<TableWriter> tables, Flush flush = Flush::kFirst);
+  // After an ingest above other tables of the target, which may have landed in level 0. It opens a
+  // level for the next ones. While it returns false, more could stall writes.
+  bool MakeWayForIngests(Family family);
   FinishedIndexes& finished_indexes();
 
   // While the result lives, large compactions wait, unless writes are heavy. See postponer.h.

@@ -72,6 +72,20 @@ TEST(CompactionPickerTest, NeverPutsAVersionBeneathAnOlderOne) {
   }
 }
 
+TEST(CompactionPickerTest, OpensALevelForIngestsWithTheOldestTableAlone) {
+  Levels levels(7);
+  levels[0] = {{"newer", "pm", "pn", 1}, {"older", "pa", "pb", 1}};
+  levels[4] = {{"beside", "pc", "pz", 1}};
+  levels[6] = {{"beneath", "pa", "pz", 1}};
+  EXPECT_FALSE(PickWayForIngests(levels, {.filling = {"q"}}));
+  const CompactionLimits limits{.filling = {"p"}};
+  const CompactionPlan plan = PickWayForIngests(levels, limits).value();
+  EXPECT_EQ(plan.tables, std::vector<std::string>{"older"});
+  EXPECT_EQ(plan.level, 5);
+  levels[2] = levels[6];
+  EXPECT_FALSE(PickWayForIngests(levels, limits));
+}
+
 TEST(CompactionPickerTest, MakesPilesInLevel0OnlyAboveALargeFamily) {
   Family small(6000);
   Family large(60'000);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <rocksdb/convenience.h>
+#include <rocksdb/sst_file_writer.h>
 
 #include <random>
 #include <thread>
@@ -71,6 +72,37 @@ TEST(CompactorTest, KeepsEveryNewestVersionBesideFlushesAndOtherCompactions) {
     std::string value;
     db->Get({}, KeyOf(number), &value).PermitUncheckedError();
     ASSERT_EQ(value, expected[KeyOf(number)]) << number;
+  }
+}
+
+TEST(CompactorTest, OnlyTheFirstOfEachLayerOfIngestedTablesLandsInLevel0) {
+  const test::TempDir directory;
+  rocksdb::Options options(
+      DatabaseOptions(*rocksdb::Env::Default(), 1, 2),
+      FamilyOptions({.block_bytes = 4096, .own_compactions = true}, NewBlockCache(1 << 20), 1 << 20,
+                    runtime::MakeScheduler()));
+  options.create_if_missing = true;
+  rocksdb::DB* opened = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, directory.path(), &opened).ok());
+  const std::unique_ptr<rocksdb::DB> db(opened);
+  rocksdb::ColumnFamilyHandle* family = db->DefaultColumnFamily();
+  Compactor compactor(*db, family, 2,
+                      {.limits = [] { return CompactionLimits{.filling = {"keys"}}; }});
+
+  const std::string path = directory.path() / "table";
+  for (int layer = 0; layer < 5; ++layer) {
+    for (int table = 0; table < 10; ++table) {
+      rocksdb::SstFileWriter writer({}, options);
+      ASSERT_TRUE(writer.Open(path).ok());
+      for (const int key : {100 * table + layer, 100 * table + layer + 50}) {
+        ASSERT_TRUE(writer.Put(KeyOf(key), "value").ok());
+      }
+      ASSERT_TRUE(writer.Finish().ok());
+      ASSERT_TRUE(db->IngestExternalFile({path}, {}).ok());
+      EXPECT_EQ(CountTables(*db, family, 0), layer > 0 && table == 0 ? 1 : 0);
+      EXPECT_TRUE(compactor.MakeWayForIngests());
+    }
+    EXPECT_EQ(CountTables(*db, family, db->NumberLevels() - 1 - layer), 10);
   }
 }
 
