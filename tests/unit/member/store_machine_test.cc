@@ -63,11 +63,14 @@ TEST(StoreMachine, DamageThatAnEntryMeetsInASideBufferIsReported) {
   const bson::Document old = version(0), now = version(1);
   db->Apply({effect::Encode({.body = effect::Writes{id, {{effect::Kind::kInsert, old.view()}}}})});
   db->store().Barrier();
-  db.reset();                    // So that no compaction replaces the table.
-  std::filesystem::path buffer;  // The side family is flushed last.
+  db.reset();  // So that no compaction replaces the table.
+  std::filesystem::path buffer;
   for (const auto& file : std::filesystem::recursive_directory_iterator(directory.path())) {
     if (file.path().extension() != ".sst" || file.file_size() < noise.size()) continue;
-    buffer = std::max(buffer, file.path());
+    std::ifstream table(file.path());
+    const std::string bytes(std::istreambuf_iterator<char>(table), {});
+    // The name of its family is among its properties.
+    if (bytes.find("nameside") != std::string::npos) buffer = file.path();
   }
   ASSERT_FALSE(buffer.empty());
   std::fstream(buffer).seekp(1000) << "damage in the buffered document";
