@@ -82,18 +82,22 @@ def hold_after_a_part(invoices):
 
 
 def finish(invoices, job, to=2):
-    """In so small a store, memtables and the log sway the room by as much as a part takes. So a
-    member that goes on waiting for room gets a little, but never enough for a second copy."""
+    """In so small a store, memtables and the log sway the room by as much as a part takes. And the
+    reserve grows to twice the largest table, which may be the whole store. So a member that goes on
+    waiting for room gets a little at a time: at most its reserve, and half of the store."""
     job.limit(0)
     members = invoices.set.running()
     waits = dict.fromkeys(members, 0)
+    given = dict.fromkeys(members, 0)
 
     def has_ended(member):
         jobs = member.jobs()
         if any("waiting for disk space" in each.get("note", "") for each in jobs):
             waits[member] += 1
-            if waits[member] % 10 == 0 and waits[member] <= 100:
-                give_room(member, STORE_BYTES // 20)
+            most = (member.dir / "RESERVE").stat().st_size + STORE_BYTES // 2
+            if waits[member] % 10 == 0 and given[member] < most:
+                give_room(member, STORE_BYTES // 8)
+                given[member] += STORE_BYTES // 8
         return not jobs and invoices.format_on(member) == to
 
     wait_until(lambda: all([has_ended(m) for m in members]), f"format {to}", interval=0.2)

@@ -37,7 +37,7 @@ TEST(CompactorTest, KeepsEveryNewestVersionBesideFlushesAndOtherCompactions) {
   ASSERT_TRUE(rocksdb::DB::Open(options, directory.path(), &opened).ok());
   const std::unique_ptr<rocksdb::DB> db(opened);
   const CompactionLimits limits{.least_table_bytes = options.target_file_size_base};
-  Compactor compactor(*db, db->DefaultColumnFamily(), 3, {.limits = [limits] { return limits; }});
+  Compactor compactor(*db, db->DefaultColumnFamily(), 3, {.limits = [&limits] { return limits; }});
 
   std::map<std::string, std::string> expected;
   std::mt19937 random(3);  // NOLINT(cert-msc32-c,cert-msc51-cpp)

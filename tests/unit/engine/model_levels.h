@@ -20,7 +20,7 @@ class ModelLevels {
   };
 
   explicit ModelLevels(CompactionLimits limits, size_t levels = 7)
-      : limits_(limits), levels_(levels) {}
+      : limits_(std::move(limits)), levels_(levels) {}
 
   void Hold(bool held) { limits_.held = held; }
 
