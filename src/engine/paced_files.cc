@@ -9,6 +9,7 @@
 #include <cmath>
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "base/metrics.h"
 #include "base/pages.h"
@@ -32,6 +33,11 @@ constexpr uint64_t kPassedBytes = 3 * kReadAheadBytes;  // This far behind, a sc
 constexpr std::chrono::microseconds kLeastDiskRead{100};
 // The deleter frees as much as is written, and a file lies in several pieces.
 constexpr double kFreedPerOperation = 850 << 10;  // Bytes.
+
+// A smaller one may be of a table's index, for which requests could be waiting.
+constexpr size_t kLeastCompactionRead = 128 << 10;
+
+thread_local std::weak_ptr<runtime::Scheduler> compacts_for;
 
 bool InJob() {
   return Task::Current() != nullptr && Task::Current()->priority() == runtime::Priority::kJob;
@@ -96,6 +102,10 @@ class PacedReader : public rocksdb::FSRandomAccessFileOwnerWrapper {
     // BlockReads counts those that miss.
     if (Misses::AreNoted()) return target()->Read(offset, size, options, result, scratch, debug);
     IOStatus status;
+    const std::shared_ptr<runtime::Scheduler> scheduler =
+        size >= kLeastCompactionRead && Task::Current() == nullptr ? compacts_for.lock() : nullptr;
+    std::optional<Task> own;
+    if (scheduler) own.emplace(*scheduler, runtime::Priority::kUpkeep);
     Task* task = Task::Current();
     if (task == nullptr) {
       const Clock::time_point began = Clock::now();
@@ -308,6 +318,10 @@ class PacedFiles : public rocksdb::FileSystemWrapper {
 };
 
 }  // namespace
+
+void PaceCompactions(const std::shared_ptr<runtime::Scheduler>& scheduler) {
+  compacts_for = scheduler;
+}
 
 rocksdb::Env& PacedEnv() {
   // Never destroyed, like the one that it wraps.

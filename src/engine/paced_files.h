@@ -10,10 +10,15 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 
 namespace rocksdb {
 class Env;
 }  // namespace rocksdb
+
+namespace underway::runtime {
+class Scheduler;
+}  // namespace underway::runtime
 
 namespace underway::engine {
 
@@ -21,5 +26,9 @@ namespace underway::engine {
 inline constexpr size_t kReadAheadBytes = 512 << 10;
 
 rocksdb::Env& PacedEnv();
+
+// For a thread that only compacts. A compaction has a Task only while it writes a table, but first
+// reads ahead in every input. From now on this thread's long reads are upkeep even so.
+void PaceCompactions(const std::shared_ptr<runtime::Scheduler>& scheduler);
 
 }  // namespace underway::engine

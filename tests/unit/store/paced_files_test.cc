@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <thread>
 #include <vector>
 
 #include "base/pages.h"
@@ -61,6 +62,23 @@ class PacedFilesTest : public testing::Test {
   engine::Files files_{engine::PacedEnv(), dir_.path()};
   const std::string piece_ = std::string(kPieceBytes, 'x');
 };
+
+// KB1935.
+TEST_F(PacedFilesTest, ACompactionsReadsAreChargedBeforeItHasATask) {
+  const auto scheduler = std::make_shared<runtime::Scheduler>();
+  const auto charged = [&](uint64_t offset, bool compacts) {
+    const runtime::Account& upkeep = runtime::AccountOf(runtime::Priority::kUpkeep);
+    const uint64_t before = upkeep.Read().bytes[runtime::kRead];
+    std::jthread([&] {
+      if (compacts) engine::PaceCompactions(scheduler);
+      std::string read(kPieceBytes, '\0');
+      engine::FileReader(files_, "cold.run").Read(offset, kPieceBytes, read.data());
+    }).join();
+    return upkeep.Read().bytes[runtime::kRead] - before;
+  };
+  EXPECT_EQ(charged(0, false), 0);
+  EXPECT_GE(charged(kFileBytes / 2, true), kPieceBytes / 2);
+}
 
 TEST_F(PacedFilesTest, AMigrationLeavesFilesInTheCacheOnlyIfItsInputWasThere) {
   Write("warm.sst");
