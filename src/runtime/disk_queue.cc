@@ -14,11 +14,6 @@ constexpr DiskUse kFoundMargin{.bytes = 0.12, .operations = 0.17};
 // Of a cap, however much requests take.
 constexpr DiskUse kLeastSpare{.bytes = 0.1, .operations = 0.25};
 constexpr Seconds kForegroundMemory{0.5};
-// The kernel enforces a cap for each beat, and a read that passes it waits for the next.
-constexpr Seconds kBeat{0.1};
-constexpr double kBurstDeviations = 3;
-constexpr double kMostBurstRead = 16
-                                  << 10;  // Bytes. Larger reads are a scan's, which come steadily.
 
 // A transfer stalls if it waits for longer than this for each operation, and its own time.
 constexpr Seconds kPromptWait{0.003};
@@ -35,21 +30,13 @@ void DiskQueue::SetShares(Clock::time_point now, const ByPriority<Share>& shares
   queue_.SetShares(now, shares);
 }
 
-// In a second. The number of reads in one beat varies by its square root.
-double DiskQueue::BurstBytes() const {
-  if (direction_ == kWrite) return 0;  // A log that waits only makes fewer syncs.
-  const double each = std::min(foreground_.bytes / (foreground_.operations + 1), kMostBurstRead);
-  return kBurstDeviations * each * std::sqrt(foreground_.operations / kBeat.count());
-}
-
 Seconds DiskQueue::Cost(DiskUse use, double floor, double pace) const {
   const auto under = [&](double DiskUse::* unit, double cap, double margin) {
     const double least = std::max(kLeastSpare.*unit, floor) * cap;
     return use.*unit / std::max(cap - margin - foreground_.*unit, least);
   };
   const auto stated = [&](double DiskUse::* unit, double cap) {
-    const double bursts = unit == &DiskUse::bytes ? BurstBytes() : 0;
-    return cap == kUnlimited ? 0 : under(unit, cap, kStatedMargin.*unit * cap + bursts);
+    return cap == kUnlimited ? 0 : under(unit, cap, kStatedMargin.*unit * cap);
   };
   double cost = std::max(stated(&DiskUse::bytes, ceiling_.bytes),
                          stated(&DiskUse::operations, ceiling_.operations));

@@ -25,8 +25,6 @@ class DiskQueue {
     bool for_own_limit = false;  // Rather than for the cap.
   };
 
-  explicit DiskQueue(Direction direction) : direction_(direction) {}
-
   // What the machine states.
   void SetCeiling(const DiskCap& cap) { ceiling_ = cap; }
   void SetShares(Clock::time_point now, const ByPriority<Share>& shares);
@@ -53,12 +51,9 @@ class DiskQueue {
   bool operations_are_scarce() const;
 
  private:
-  // What requests' chance bursts take beyond their mean.
-  double BurstBytes() const;
   // For how long `use` takes up what is left for background work.
   Seconds Cost(DiskUse use, double floor = 0, double pace = 1) const;
 
-  Direction direction_;
   DiskCap ceiling_;
   CapFinder finder_;
   WeightedQueue queue_;

@@ -34,7 +34,7 @@ class Policy {
  private:
   bool DiskIsShared() const;
 
-  std::array<DiskQueue, 2> disk_{DiskQueue(kRead), DiskQueue(kWrite)};
+  std::array<DiskQueue, 2> disk_;
   SyncBudget sync_;
   int64_t log_syncs_ = 0;
   int64_t table_reads_ = 0;

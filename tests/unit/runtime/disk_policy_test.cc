@@ -251,7 +251,7 @@ TEST(DiskPolicy, TakesWhatTheLogLeavesOfAStatedCapAndSeesNoOtherCap) {
 TEST(DiskPolicy, GivesWaySoonWhenRequestsWantFarMoreOfAStatedCap) {
   constexpr double kCap = 10 * kMiB;
   constexpr Seconds kTick = Policy::kWaitsInterval;
-  DiskQueue queue(kRead);
+  DiskQueue queue;
   queue.SetCeiling({.bytes = kCap});
   Deadline now;
   // Returns for how long requests got less than they wanted.
@@ -272,27 +272,6 @@ TEST(DiskPolicy, GivesWaySoonWhenRequestsWantFarMoreOfAStatedCap) {
   EXPECT_LT(run(0.55 * kCap).count(), 1);
   run(0.25 * kCap);
   EXPECT_LT(run(0.8 * kCap).count(), 1.5);
-}
-
-// KB1935. Requests read 4 KiB at random times, and the background all that it may.
-TEST(DiskPolicy, LeavesRoomForBurstsOfReadsOnlyWhereTheyMatter) {
-  constexpr double kReadBytes = 4 << 10, kRequestsShare = 0.35;
-  for (const double cap : {10 * kMiB, 1000 * kMiB}) {
-    const double reads = kRequestsShare * cap * kBeat / kReadBytes;  // In a beat.
-    DiskQueue queue(kRead);
-    queue.SetCeiling({.bytes = cap});
-    for (int beat = 0; beat < 100; ++beat) {
-      queue.Observe(Seconds(kBeat), {reads * kReadBytes, reads}, reads * kReadBytes, true);
-    }
-    std::mt19937 random(1);
-    std::poisson_distribution<int> arrivals(reads);
-    int full_beats = 0;
-    for (int beat = 0; beat < 10'000; ++beat) {
-      full_beats += arrivals(random) * kReadBytes + queue.rate() * kBeat > cap * kBeat ? 1 : 0;
-    }
-    EXPECT_LT(full_beats, 10);
-    EXPECT_GT(queue.rate() / cap, cap < 100 * kMiB ? 0.47 : 0.58);
-  }
 }
 
 TEST(DiskPolicy, KnowsWhenOperationsAreScarce) {
