@@ -80,7 +80,7 @@ The full migration takes **3.0 to 3.4 times the limit, against a target of 2.** 
 - **The scan and the merge cannot overlap.** The scan is bound by reads and the merge by writes, each at about 90% of the cap. With no compactions at all they would take about 120 and 180 s, or 2.2 times the limit. Only [streams](migrating-in-parts.md#streams) get under that.
 - **Level 0 is compacted once or twice.** That moved 360 to 490 MiB each way. The load had left 165 MiB in level 0, and marks, slices and forced flushes add about one table in 12 s. The prototype forced no flushes and allowed 30 tables, at the price of a barrier of 21 s.
   Merging only the newer tables of a held level 0 would spare what a load left. It was not built.
-- **p99 is not within 1.5 times.** In most 10 s it was 1 to 2 times normal, but one in six had 0.1 to 0.3 s (KB1935). In the one case that was traced, a compaction had just begun by reading 1 MiB of each of its inputs. The others fall near the ends of slices, and were not traced.
+- **p99 is not within 1.5 times.** [The jumps have since been fixed.](../bugs/kb1935-pauses-on-a-saturated-disk.md) In most 10 s it was 1 to 2 times normal, but one in six had 0.1 to 0.3 s (KB1935). In the one case that was traced, a compaction had just begun by reading 1 MiB of each of its inputs. The others fall near the ends of slices, and were not traced.
 - **At saturation the scheduler believes itself.** When requests' reads doubled, a compaction kept 7 MiB/s for 10 s, since the requests that it starved seemed to leave that much.
 - **Ids that do not fit in the cache stay cold.** At 2 TB they take 25 GB, so each cold read of format 2 costs two.
 - On busy cores without a cap, none of this was measured.

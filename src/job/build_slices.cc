@@ -6,6 +6,7 @@
 
 #include "job/build.h"
 #include "job/drain.h"
+#include "job/slicing.h"
 
 namespace underway::job {
 namespace {
@@ -27,9 +28,14 @@ size_t SliceCount(const Environment& env, const store::CollectionView& collectio
 }  // namespace
 
 bool Builder::TakesSlices() const {
-  return migrating() && !env_.in_place && !frontier_ &&
-         FindCollection(*store_.Current(), work_.collection).bytes() >=
-             env_.options.least_sliced_bytes;
+  if (!migrating() || env_.in_place || frontier_) return false;
+  const std::shared_ptr<const store::Snapshot> snapshot = store_.Current();
+  SideBacklog backlog{.records = Buffered()};
+  for (const store::Target& target : targets_) {
+    if (target.side) backlog.bytes += snapshot->StoredBytes(target.side);
+  }
+  const int64_t bytes = FindCollection(*snapshot, work_.collection).bytes();
+  return bytes >= env_.options.least_sliced_bytes || NeedsSlices(bytes, backlog);
 }
 
 bool Builder::AwaitsNextSlice() const {

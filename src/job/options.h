@@ -30,8 +30,7 @@ struct Options {
   std::function<void()> make_room = [] {};
   // With none, each build scans alone. It must outlive the jobs.
   Exchange* exchange = nullptr;
-  // A smaller migration is merged whole, and then catches up as a build does. Slices (store::Slice)
-  // keep the side buffers of a long merge small, but all workers wait for each one's drain.
+  // A smaller migration is merged and drained in slices only if its backlog is large (slicing.h).
   int64_t least_sliced_bytes = int64_t{32} << 30;
   // If not 0, every migration goes in parts of this many stored bytes. It is for tests.
   uint64_t part_bytes = 0;

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "job/slicing.h"
 #include "unit/job/fixture.h"
 
 namespace underway::job {
@@ -21,6 +22,14 @@ class SlicesTest : public JobTest, public testing::WithParamInterface<bool> {
   }
 };
 INSTANTIATE_TEST_SUITE_P(, SlicesTest, testing::Bool());
+
+TEST(Slicing, AMemberThatFellBehindInItsScanTakesSlices) {
+  constexpr int64_t kLarge = int64_t{10} << 30;
+  EXPECT_FALSE(NeedsSlices(kLarge, {.records = 1'000'000, .bytes = 60 << 20}));
+  EXPECT_TRUE(NeedsSlices(kLarge, {.records = 2'500'000, .bytes = 100 << 20}));
+  EXPECT_TRUE(NeedsSlices(kLarge, {.records = 0, .bytes = 200 << 20}));  // After a restart.
+  EXPECT_FALSE(NeedsSlices(100 << 20, {.records = 2'500'000, .bytes = 200 << 20}));
+}
 
 TEST_P(SlicesTest, WritesBeforeInAndAfterEachSliceAllArrive) {
   std::set<std::optional<std::string>> ends;
