@@ -91,14 +91,27 @@ The traffic was 800 operations a second, five in six of them writes. The driver 
 
 So the set is done sooner and nobody leaves service. But each member moves more, and all are busy at once, so clients wait longer meanwhile.
 
+One member alone had 5 million invoices in 2,918 MiB, about 850 MiB above the line, a cap of 100 MiB/s and the same traffic. It took eight parts. Its cores were shared with tests, so trust the bytes more than the times.
+
+| One run each | Parts in level 0 | A level for each part |
+|---|---|---|
+| Writes slowed by level 0 | Yes | No |
+| Seconds | 262 | 312 |
+| The job's own reads and writes | 7,150 and 4,810 MiB | 6,900 and 4,810 MiB, or 4.0 times the store |
+| The disk's, with compactions and traffic | 11,360 and 9,270 MiB | 11,820 and 10,100 MiB, or 7.5 times |
+
+The store was new, so it had 7 levels and not 14. The first five parts were written once. The sixth found no level, and the last then waited about 100 s while all were merged (KB1971). No run had 14.
+
 The number of parts does not grow with the store: `tests/unit/job/parts_test.cc` finds at most 8 from 16 GiB to 4 TiB, with a quarter free. That is the planner's arithmetic, not a run.
 
 ## What stands in the way
 
 - **The aim of moving at most three times the store is missed.** Documents that do not compress need four: they are read, written to runs, read back and written. The checks and the indexes come on top.
   After the switch the parts lie in levels of their own, and upkeep merges them once more. Tables cut at the bounds of large tenants could move down without that.
-- **The new indexes need room beside the old ones:** all of them, and the largest again for its runs. So a quarter suffices only if the indexes are under about an eighth of the store. A turn dropped the old ones first, and needed less. The way back after an abort needs the same room. Option D would mend this.
+- **The new indexes need room beside the old ones** (KB1970): all of them, and the largest again for its runs. So a quarter suffices only if the indexes are under about an eighth of the store. A turn dropped the old ones first, and needed less. The way back after an abort needs the same room. Option D would mend this.
 - **A scan of moved documents fetches them one by one,** and has no columns. So does an index build that runs between the first part and the switch.
+- A part is now and then far smaller than its neighbours, and wastes a level. Perhaps the last part's room is not back yet when it is sized.
+- "A quarter free" counts above the line for jobs. In the test's store of 60 MB the reserve alone can grow to twice the store, so the test gives a waiting member more.
 - A snapshot session or an open cursor holds the range that was moved after it began, and so can hold up the next part.
 - A set in which a member still runs 0.6.1 waits for room or for the upgrade.
 

@@ -36,7 +36,7 @@ TEST(CompactorTest, KeepsEveryNewestVersionBesideFlushesAndOtherCompactions) {
   rocksdb::DB* opened = nullptr;
   ASSERT_TRUE(rocksdb::DB::Open(options, directory.path(), &opened).ok());
   const std::unique_ptr<rocksdb::DB> db(opened);
-  const CompactionLimits limits{.least_table_bytes = options.target_file_size_base};
+  CompactionLimits limits{.least_table_bytes = options.target_file_size_base};
   Compactor compactor(*db, db->DefaultColumnFamily(), 3, {.limits = [&limits] { return limits; }});
 
   std::map<std::string, std::string> expected;
