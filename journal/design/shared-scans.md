@@ -54,23 +54,48 @@ entry. A giver whose own sample finds its columns wrong says so, and takers that
 
 ## Tests
 
+A model-run test of the real store also found that both sort buffers need their documents in order, which a scan from the far end broke. A worker now ends its run before it goes back.
+
 `shares_test` runs the shipped state machine for three and five members that begin late, skip writes, lag, crash, are cut off and are forced. Every index must equal its
 documents. Members that ignore `first` or `last` must make a wrong one, and do so within the first seeds. `shared_scan_test` has two real stores, and one real test kills a giver
 and a taker during a transfer.
 
 ## Measurements
 
-`tools/shared_scans.py` ran five members on three cores of a busy machine. With a million invoices of 1 KB, no column, and disks capped at 10 MiB/s, one build took 171 s
-before and 40 s now. A member read 829 MiB before, which is 83 s at the cap, and now reads 274 and takes 45.
+`tools/shared_scans.py` ran five members on three cores of a busy machine, under light traffic, with the older binary and the new one in turn. Every index was validated on every member.
+
+**No column.** A million invoices of 1 KB were on disks capped at 10 MiB/s, with tables and runs kept out of the kernel's cache. The limit is what one member read alone, at the whole cap.
+
+| Tables | Alone, s | Shared, s | Limit, s | Shared over the limit | MiB read, alone; shared |
+|---|--:|--:|--:|--:|--:|
+| LZ4 | 171 | 40 | 83 | 0.48 | 829; 274 |
+| Dense blocks, as now | 94; 79 | 38; 36 | 52 | **0.72; 0.70** | 523; 207 |
+
+So the target of 0.6 is missed now that tables are smaller. Of the 207 MiB, about 105 are a fifth of the documents, 57 are the runs that the merge reads, and 45 are the member's own runs, read once for each
+taker. The job also gets only about 6 MiB/s of the 10 beside the traffic, alone or not.
+
+**One slow member,** from columns. Each member had a quota of a fifth of a core, and the last had less. What a member needs without a job comes out of that, so its job is slower than the quota says.
+
+| The last member's quota | Last over median, alone | Shared | Its core-seconds, alone; shared |
+|---|--:|--:|--:|
+| The same | 1.15; 1.16 | 1.16; 1.13 | 1.5; 1.5 |
+| Half, with the first rule below | 2.2; 3.0 | 1.7; 1.9 | 1.7; 1.2 and 2.3; 1.3 |
+| A third | 11.3 | 8.1 | 2.5; 1.6 |
+
+So nothing is lost when all keep pace, and the target of 1.5 is missed.
+
+**On five machines, taking runs from columns did not pay.** At first any member under 70% of the median's progress took runs, and any member gave. With 50 million invoices on noisy hosts, takers got a third
+of their entries that way, at half the pace of their own scan, and their scans took no less processor time. Every byte passed through a tunnel that cost about 40 ns, which a member cannot see. The leader gave 279 MiB.
+So the threshold is now 60%, a member stops after 8 MiB unless runs come twice as fast as it scans, and neither it nor the leader gives. That rule has not run on five machines.
 
 ## What stands in the way
 
-- **The merge is not shared,** since it meets the member's own side buffer. A member that is k times slower needs about 0.6 + 0.4 k of the median's time from
-  columns, so it stays within 1.5 only up to k = 2.2.
+- **The merge is not shared,** since it meets the member's own side buffer. From columns, a member that took most of its runs still used about two thirds of the processor
+  time that it would have alone. So it stays within 1.5 times the median only if it is under about twice as slow.
 - **A member that begins long after the others takes nothing that they made before,** and nothing once they have merged.
 
 Both have one answer, which is not built: a finished index, read at a snapshot, is a single run over all keys whose `first` and `last` are that snapshot's position. Any
-member could take it at any time, and would only have to write it as tables, which is about a fifth of a build's work.
+member could take it at any time, and would only have to write it as tables, which is about a quarter of a build's work.
 
-Column scans are not divided among members that keep pace. It would save each about a third of its processor time, but 50 million entries are 0.7 GB in and out for each member
+Column scans are not divided among members that keep pace. It might save each a third of its processor time, but 50 million entries are 0.7 GB in and out for each member
 within a few seconds, beside the log.
