@@ -48,6 +48,7 @@ With 30,000 writes and 30,000 reads a second, in seconds:
 
 **Going by size alone was wrong.** At first no collection under 32 GiB took slices. At full size, with three indexes, a member whose host withheld three cores gathered 21 million side records. It was still draining after 16 minutes, with its writes slowed.
 So the backlog after the scan now decides. The bound of 1.5 million records lies between the quick and the slow members of the earlier run, and has not been run at full size.
+Each round of that drain had ended in a flush, which filled level 0 in two minutes. So a drain now rests for up to six rounds' time while compactions are near a stall. That has only a unit test.
 
 That run's quietest member took 280 core-seconds, or 5.6 µs a document with three indexes, of which the comparison took 65 and read 6.4 GB. So a real disk and busy cores add much to the figures above.
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <thread>
 
 #include "base/pages.h"
 #include "job/runs.h"
@@ -22,6 +23,8 @@ constexpr uint64_t kMostCounted = 10'000'000;  // About two seconds' worth.
 constexpr uint64_t kMostUnpacedRecords = 100'000;
 // Of the interval. A round's flush may wait for that of the last, and both carry requests' writes.
 constexpr double kFlushShare = 0.5;
+constexpr int kMostRestedRounds = 6;
+constexpr std::chrono::milliseconds kRestStep{20};
 
 // Brings a step's records into the cache, so that apply never waits behind the disk.
 void ReadAhead(const store::Snapshot& snapshot, store::Prefix side, std::string from,
@@ -87,6 +90,14 @@ void DrainRound(const Environment& env, std::span<const store::Target> targets, 
     // Memtables take writes far faster than a capped disk, and the checkpoint must flush them all.
     bytes += static_cast<double>(drained.bytes);
     if (bytes / task.scheduler().disk_rate(runtime::kWrite) > flush_time.count()) return;
+  }
+}
+
+void RestFromDrain(const Environment& env, const std::function<bool()>& near_stall) {
+  const Deadline deadline = Clock::now() + kMostRestedRounds * env.options.checkpoint_interval;
+  while (Clock::now() < deadline && !env.throttle.interrupted() && near_stall()) {
+    std::this_thread::sleep_for(kRestStep);
+    env.progress.Checkpointed();
   }
 }
 

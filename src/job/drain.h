@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 
 #include "job/round.h"
@@ -17,5 +18,10 @@ double SideRecordCharge(const Environment& env);
 
 // One round of short steps. `targets` go by slot. Takes what it drained out of `left`.
 void DrainRound(const Environment& env, std::span<const store::Target> targets, RangeSet& left);
+
+// Each round of a drain ends in a flush, so a long one can fill level 0 until writes are slowed.
+// Between rounds this waits while `near_stall`, but only for some rounds' time, so that every drain
+// ends. The side buffers do not grow meanwhile. Nothing may be unsaved.
+void RestFromDrain(const Environment& env, const std::function<bool()>& near_stall);
 
 }  // namespace underway::job

@@ -1,4 +1,5 @@
 // Side buffers that are merged into tables before the drain.
+#include "job/drain.h"
 #include "job/verdict.h"
 #include "unit/job/fixture.h"
 
@@ -35,6 +36,17 @@ TEST_F(CatchUpTest, IndexesAreExact) {
   ExpectExact(2);
   Reopen();
   ExpectExact(2);
+}
+
+TEST_F(JobTest, ADrainRestsUntilCompactionsCatchUpButNotForEver) {
+  options_.checkpoint_interval = std::chrono::hours(1);
+  int asked = 0;
+  RestFromDrain(*env_, [&] { return ++asked < 3; });
+  EXPECT_EQ(asked, 3);
+  options_.checkpoint_interval = std::chrono::milliseconds(10);
+  asked = 0;
+  RestFromDrain(*env_, [&] { return ++asked < 100; });
+  EXPECT_LT(asked, 100);
 }
 
 TEST_F(CatchUpTest, CopiesAreExact) {
