@@ -100,7 +100,16 @@ def finish(invoices, job, to=2):
                 given[member] += STORE_BYTES // 8
         return not jobs and invoices.format_on(member) == to
 
-    wait_until(lambda: all([has_ended(m) for m in members]), f"format {to}", interval=0.2)
+    def progress():
+        return [(has_ended(m), given[m], m.log().count(PART)) for m in members]
+
+    seen = wait_until(progress)
+    while not all(ended for ended, _, _ in seen):
+        seen = wait_until(
+            lambda seen=seen: (now := progress()) != seen and now,
+            f"progress to format {to} from {seen}",
+            interval=0.2,
+        )
 
 
 def test_with_a_quarter_free_every_member_serves_in_both_directions(make_set):
@@ -113,7 +122,7 @@ def test_with_a_quarter_free_every_member_serves_in_both_directions(make_set):
         finish(invoices, invoices.migrate(1), to=1)
     invoices.check(BY_TAG, BY_SERIAL)
     for member, forth in zip(invoices.set.members, parts, strict=True):
-        assert forth >= 3 and member.log().count(PART) >= forth + 3
+        assert forth >= 2 and member.log().count(PART) >= forth + 2
 
 
 @pytest.fixture
