@@ -89,16 +89,16 @@ bool Execution::Advance(Draft* offered) {
       staged = offered != nullptr && Step(offered);
       while (!Finished()) {
         StepWithPermit();
-        if (in_large_pool_ && !Finished()) throw TooLongForInline{};  // Others may wait for it.
+        if (InLargePool() && !Finished()) throw TooLongForInline{};  // Others may wait for it.
       }
     });
     if (ended && !staged) Confirm();
   } catch (const NeedsLargePool&) {
-    MoveTo(services_.large_pool);
+    RunIn(services_.large_pool);
   } catch (const Selection::NeedsPermit&) {
     // It waits with no selection, which others' changes would make grow meanwhile.
     needs_permit_ = true;
-    MoveTo(services_.pool);
+    RunIn(services_.pool);
   } catch (const TooLarge& statement) {
     RunAsJob(statement.collection);
   }
@@ -143,12 +143,12 @@ std::optional<Outcome> Execution::Stop(const Error& reason) {
 }
 
 void Execution::OnLong() {
-  if (searches_ && TryPassingSearches()) return;
+  if (searches_ && !InLargePool() && TryPassingSearches()) return;
   if (request_.may_refuse && outcome_.position == 0 && LongPool().Overloaded(request_.client)) {
     if (TryHold()) outcome_.overloaded = true;
     return Finish(std::nullopt);
   }
-  MoveTo(LongPool());
+  RunIn(LongPool());
 }
 
 // It keeps the permit only on its way to the pool of large writes, where nothing waits for one.
@@ -165,13 +165,7 @@ void Execution::StepWithPermit() {
   permit_.Release();
 }
 
-void Execution::MoveTo(Pool& pool) {
-  in_large_pool_ = &pool == &services_.large_pool;
-  in_batch_pool_ = &pool == &services_.batches;
-  RunIn(pool);
-}
-
-void Execution::Resume() { pacer_ || in_large_pool_ ? MoveTo(LongPool()) : Resumable::Resume(); }
+void Execution::Resume() { pacer_ || InLargePool() ? RunIn(LongPool()) : Resumable::Resume(); }
 
 // Why a statement that is too large to be atomic must fail, if it must.
 std::optional<Error> Execution::RefusalOfJob() const {
@@ -207,7 +201,7 @@ void Execution::RunAsJob(catalog::CollectionId collection) {
           self->outcome_.results.push_back(std::move(result));
         }
         self->Release();
-        self->MoveTo(self->services_.pool);
+        self->RunIn(self->services_.pool);
       });
 }
 
@@ -359,7 +353,7 @@ std::optional<StatementResult> Execution::RunByKey(Draft& draft, const Action& a
   if (!search) {
     const size_t left = request_.statements.size() - outcome_.results.size();
     if (std::min(left, batch_limit_) < 2 || vain_searches_ >= kMaxVainSearches || was_outrun_ ||
-        request_.may_run_as_job || in_large_pool_ || !draft.basis().rules ||
+        request_.may_run_as_job || InLargePool() || !draft.basis().rules ||
         !KeyedSearch::Suits(action)) {
       return std::nullopt;
     }
@@ -409,7 +403,7 @@ bool Execution::Step(Draft* offered) {
       if (draft.borrows()) return false;
       search.reset();
       searches_ = true;
-      if (in_batch_pool_) throw TooLongForInline{};
+      if (RunsIn(services_.batches)) throw TooLongForInline{};
       NotePlannedUnder(rules);
       Planned planned{std::move(action), draft.basis().snapshot->position()};
       RunPlanned(draft, planned);
@@ -493,7 +487,7 @@ void Execution::RunPlanned(Draft& draft, Planned& planned, PieceWriter* piece_wr
     Selection& selection = *planned.selection;
     if (piece_writer == nullptr && selection.unsent_weight() > kMaxDirectWeight &&
         ((round == 0 && MayUsePieces()) || selection.unsent_weight() > kMaxSmallSelectionBytes)) {
-      if (in_large_pool_) return StepLarge(planned);
+      if (InLargePool()) return StepLarge(planned);
       if (!lock && services_.large_pool.queued() < kMaxWaitingSelections) {
         selection.FollowInBackground();
         large_ = std::make_unique<Planned>(std::move(planned));
@@ -591,7 +585,7 @@ bool Execution::SendPass(Draft& draft, Planned& planned, PieceWriter& piece_writ
 
 bool Execution::MayUsePieces() const {
   return lost_commits_ < kMaxLostCommits &&
-         (in_large_pool_ || services_.large_pool.queued() < kMaxWaitingLargeWrites);
+         (InLargePool() || services_.large_pool.queued() < kMaxWaitingLargeWrites);
 }
 
 // The reply keeps room for an error for each statement that would be cut off after these.
@@ -619,7 +613,7 @@ Verdict Execution::Submit(Draft& draft, std::vector<StatementResult> results, co
       draft.LoggedBytes() > kMaxDirectWeight ||
       (draft.OverlaidBytes() > kMaxOverlaidBesideSmall && services_.small_requests.Recent());
   const bool in_pieces = may_use_pieces && large && MayUsePieces();
-  if (in_pieces && !in_large_pool_) throw NeedsLargePool{};
+  if (in_pieces && !InLargePool()) throw NeedsLargePool{};
   const DiskRoom::Hold room = RequireDiskRoom(draft.footprint(in_pieces), results.size());
   if (in_pieces) {
     services_.settling.Await(term_, operation_);

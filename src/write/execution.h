@@ -90,7 +90,7 @@ class Execution final : public Resumable {
   void EndWithJob(Outcome ended);
   void Resume() override;
   void OnLong() override;
-  void MoveTo(Pool& pool);
+  bool InLargePool() const { return RunsIn(services_.large_pool); }
   Pool& LongPool() const { return searches_ ? services_.pool : services_.batches; }
   std::shared_ptr<Execution> Share() {
     return std::static_pointer_cast<Execution>(shared_from_this());
@@ -116,8 +116,6 @@ class Execution final : public Resumable {
   size_t unpaced_weight_ = 0;
   bool searches_ = false;  // One of its statements has needed a plan.
   int vain_searches_ = 0;
-  bool in_batch_pool_ = false;
-  bool in_large_pool_ = false;
   bool was_outrun_ = false;  // Then its drafts follow.
   int lost_commits_ = 0;     // Of this statement.
   // Of this statement's searches.

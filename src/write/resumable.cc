@@ -2,9 +2,14 @@
 
 namespace underway::write {
 
+void Resumable::Post(Pool& pool, std::function<void()> task) {
+  pool_ = &pool;
+  services_.queue.Post(pool, request_.client, std::move(task));
+}
+
 void Resumable::RunIn(Pool& pool, bool is_short) {
   operation_.SetInline(is_short);
-  services_.queue.Post(pool, request_.client, [self = shared_from_this(), is_short] {
+  Post(pool, [self = shared_from_this(), is_short] {
     std::optional<runtime::Turn> turn;
     if (!is_short) {
       turn.emplace(self->services_.turns,
@@ -20,8 +25,7 @@ bool Resumable::TryPassingSearches() {
   constexpr int64_t kBriefTicks = 16 * Operation::kInlineTicks;
   if (!services_.pool.full() || std::exchange(tried_passing_, true)) return false;
   operation_.SetInline(true, kBriefTicks);
-  services_.queue.Post(services_.disk, request_.client,
-                       [self = shared_from_this()] { self->Run(); });
+  Post(services_.disk, [self = shared_from_this()] { self->Run(); });
   return true;
 }
 

@@ -19,6 +19,7 @@ class Resumable : public std::enable_shared_from_this<Resumable> {
   virtual void Finish(std::optional<Error> error) = 0;
   // In Services::quick, after a wait.
   virtual void Resume() {
+    pool_ = nullptr;
     operation_.SetInline(true);
     operation_.AvoidDisk();
     Run();
@@ -58,6 +59,8 @@ class Resumable : public std::enable_shared_from_this<Resumable> {
 
   virtual void OnLong() { RunIn(services_.pool); }
   void RunIn(Pool& pool, bool is_short = false);
+  // While it waits, this tells where it last ran.
+  bool RunsIn(const Pool& pool) const { return pool_ == &pool; }
   // If it returns true, Run is due.
   bool TryPassingSearches();
 
@@ -72,9 +75,11 @@ class Resumable : public std::enable_shared_from_this<Resumable> {
 
   void Park(const Wait& wait);
   void AwaitTime();
+  void Post(Pool& pool, std::function<void()> task);
   void CreateCollection();
 
   Clock::time_point resumed_at_ = kNoDeadline;  // From its last wait.
+  const Pool* pool_ = nullptr;
   int fresh_waits_ = 0;
   bool tried_passing_ = false;
 };

@@ -48,7 +48,7 @@ PieceWriter::PieceWriter(Services& services, const Basis& basis, Operation& oper
       operation_(operation),
       pacer_(services, client),
       items_(FreedIn(services.pool)) {
-  ++services_.piece_writers;
+  CHECK(++services_.piece_writers == 1);  // Mixed pieces in the log would stop every member.
 }
 
 PieceWriter::~PieceWriter() {

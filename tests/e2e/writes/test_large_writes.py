@@ -9,7 +9,7 @@ import pytest
 from hammer import Hammer
 from harness import underway, wait_until
 from metered import Metered
-from pymongo import ReadPreference, ReturnDocument, UpdateOne
+from pymongo import ReadPreference, ReturnDocument, UpdateMany, UpdateOne
 from pymongo.errors import DuplicateKeyError, PyMongoError
 
 DOCUMENTS = 4000
@@ -253,6 +253,24 @@ def test_a_collection_may_be_dropped_between_pieces(shared_set, db):
             db.c.drop()
             db.c.insert_many({"n": 0} for _ in range(2000))
     assert_members_agree(shared_set, db)
+
+
+def test_batches_of_large_updates_beside_searches_keep_their_pieces_apart(make_set):
+    """KB2070. Between two statements a batch leaves the pool of large writes, and may find the
+    pool of searches full."""
+    db = make_set(1).client.shop
+    db.slow.insert_many({"n": n} for n in range(100))
+    slow = {"$expr": {"$lt": [{"$sum": {"$range": [0, {"$add": [2000, "$n"]}]}}, 0]}}
+
+    def rewrite(collection):
+        collection.insert_many({"pad": "x" * 500} for _ in range(200))
+        for _ in range(6):
+            pads = [random.randbytes(10_000) for _ in range(3)]
+            collection.bulk_write([UpdateMany({}, {"$set": {"pad": pad}}) for pad in pads])
+            assert collection.count_documents({"pad": pads[-1]}) == 200
+
+    with Hammer(lambda: db.slow.delete_many(slow), threads=2), ThreadPoolExecutor(4) as pool:
+        list(pool.map(rewrite, [db[f"c{n}"] for n in range(4)]))
 
 
 def test_killed_leaders_leave_all_of_a_change_or_none(make_set):
