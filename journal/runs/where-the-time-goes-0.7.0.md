@@ -281,6 +281,261 @@ This run had no final audit.
 It was written before the run. At the peak, requests take three cores of each machine, which is several times what they take in memory on one machine. What do those cores do, by a profile taken there?
 And where does a build's time go on the stand-in, five machines of 2 cores with capped disks, which has not run since columns cover small documents?
 
+## The third runs
+
+These ran `eea64603`, one run each, with no final audit. The hosts of the large machines were quiet.
+
+**At the peak, with no job,** followers served all 300,000 reads a second. The leader took 57,000 writes on average over 150 s, and between 37,000 and 67,000 at times. Its network threads never slept: they ran for 2.8 cores and
+waited for 2.9, with 1.3 idle. Compactions took 0.8 cores, and the generator and the tunnel 2.3. The profile was flat, and [the note on a tuned build](../design/tuned-build.md) has it, with three settings that were tried.
+Two tries at pinning threads by hand are left out, since the script did not show that the pins held.
+
+**On the stand-in,** followers built at 1.05 and 1.2 times their disks' limit. The leader took three times as long, for lack of cores, and [that decided the time](../design/late-leaders.md).
+
+| Job | index | unique |
+| --- | --- | --- |
+| Live after, s | 136 | 185 |
+| Limit, s | 42 | 57 |
+| Times the limit | 3.2 | 3.3 |
+| Scan: half; 90%; last, s | 21; 91; 91 | 24; 73; 73 |
+| Merge: half; 90%; last, s | 44; 135; 135 | 67; 172; 172 |
+| All phases: half; 90%; last, s | 44; 136; 136 | 67; 185; 185 |
+| The last member | A leader | A leader |
+| Median; last: seconds at work | 44; 136 | 67; 185 |
+| Median; last: job's core-seconds | 19.7; 21 | 31; 37 |
+| Median; last: job waiting for a core | 0.48; 1.29 | 0.41; 1.29 |
+| Median; last: idle cores | 0.56; 0.10 | 0.64; 0.11 |
+| Median; last: withheld cores | 0.01; 0.32 | 0.01; 0.31 |
+| Median; last: job's GB read | 0.39; 0.56 | 0.04; 0.53 |
+| Median; last: job's GB written | 0.96; 0.95 | 1.65; 1.60 |
+| Median; last: read limit, MB/s | 29; 30 | 30; 30 |
+| Median; last: write limit, MB/s | 28; 28 | 28; 28 |
+| Median; last: % of rows from columns | 100; 100 | 100; 100 |
+
+| Traffic | normal | index | normal | unique | normal |
+| --- | --- | --- | --- | --- | --- |
+| Seconds | 30 | 136 | 30 | 186 | 30 |
+| Writes; reads served, thousands a second | 1.00; 5.0 | 1.00; 5.0 | 1.00; 5.0 | 1.00; 5.0 | 1.00; 5.0 |
+| Write p50; p99, ms | 4.1; 30 | 7.0; 47 | 3.6; 23 | 6.5; 44 | 5.3; 34 |
+| Read p50; p99, ms | 0.34; 28 | 0.30; 14.8 | 0.32; 2.8 | 0.29; 6.3 | 0.30; 4.2 |
+| Longest write pause, ms | 29 | 49 | 27 | 57 | 38 |
+
+| Leader; median follower | normal | index | normal | unique | normal |
+| --- | --- | --- | --- | --- | --- |
+| Requests, cores | 0.14; 0.13 | 0.17; 0.13 | 0.15; 0.12 | 0.18; 0.12 | 0.18; 0.12 |
+| Replication, cores | 0.21; 0.19 | 0.20; 0.16 | 0.23; 0.21 | 0.21; 0.17 | 0.23; 0.19 |
+| Upkeep, cores | 0.19; 0.03 | 0.11; 0.01 | 0.01; 0.00 | 0.02; 0.02 | 0.01; 0.00 |
+| Job, cores | 0.00; 0.00 | 0.16; 0.13 | 0.00; 0.00 | 0.20; 0.16 | 0.00; 0.00 |
+| Rest of the member, cores | 0.07; 0.07 | 0.06; 0.07 | 0.06; 0.09 | 0.08; 0.06 | 0.06; 0.08 |
+| Other programs, cores | 0.88; 0.51 | 0.92; 0.47 | 0.95; 0.54 | 0.88; 0.48 | 0.99; 0.49 |
+| Withheld by the host, cores | 0.22; 0.00 | 0.32; 0.00 | 0.18; 0.00 | 0.31; 0.00 | 0.23; 0.00 |
+| Idle, cores | 0.29; 1.03 | 0.10; 1.03 | 0.41; 1.01 | 0.11; 0.99 | 0.30; 1.13 |
+| Requests waiting for a core | 0.58; 0.14 | 0.83; 0.11 | 0.51; 0.15 | 0.76; 0.11 | 0.76; 0.10 |
+| Job waiting for a core | 0.01; 0.00 | 1.29; 0.14 | 0.00; 0.00 | 1.29; 0.13 | 0.00; 0.00 |
+| Disk read, MB/s | 14.0; 7.1 | 10.0; 7.0 | 1.51; 2.4 | 4.5; 2.5 | 1.67; 1.86 |
+| Requests' disk reads, thousands a second | 0.46; 0.53 | 0.36; 0.43 | 0.33; 0.39 | 0.37; 0.42 | 0.40; 0.42 |
+| Of those, direct | 0.17; 0.00 | 0.16; 0.00 | 0.17; 0.00 | 0.21; 0.21 | 0.24; 0.22 |
+| Disk written, MB/s | 16.1; 5.3 | 16.0; 11.5 | 5.1; 4.4 | 13.7; 13.4 | 4.3; 3.8 |
+| Sent, MB/s | 2.4; 0.32 | 2.1; 0.26 | 2.5; 0.34 | 2.3; 0.28 | 2.4; 0.30 |
+| Compactions due, GB | 0.00; 0.00 | 0.00; 0.00 | 0.00; 0.00 | 0.03; 0.02 | 0.00; 0.00 |
+| Store, GB | 6.8; 6.8 | 6.9; 7.5 | 7.5; 7.5 | 7.7; 8.7 | 8.7; 8.7 |
+
+2,647,037 answers were checked: 0 wrong, 0 failed, 0 never sent.
+
 ## The fourth question
 
 It was written before the run. With background threads spread over the cores and with dense blocks, is the peak held, and how long do builds take? Does a leader that replicates in fewer rounds finish sooner, on both kinds of machine?
+
+## The fourth runs
+
+Each is one run. **The large machines' hosts were very noisy:** they withheld up to 4 cores of 8 from one machine or another, the leader included, and the round trip was at least 3 ms. So these runs show how the set
+bears slow machines, and cannot be compared with the second runs. No answer was wrong and no request failed.
+
+| Case | Commit | Live after, s | Limit | The quickest; median; last member, s | Target |
+|---|---|--:|--:|---|--:|
+| Stand-in, plain build | `21c1f53b`, with fewer rounds | **67** | 38 | 39 at the median; 115 | 85 |
+| Stand-in, migration with one index | `a114a911` | **659**, and 724 for all | 155 | 527 at the median; 724 | 2.5 times the limit |
+| Large, peak offered, plain | `21c1f53b` | 21, and behind | 3.5 | 10 at the median; 80 | 8 |
+| Large, peak offered, unique | `21c1f53b` | 41, and behind | 6.9 | 41 at the median; 122 | 13 |
+| Large, half the peak, plain | `a114a911` | 19.6 | 4.7 | 6.3; 19.6; 97 | 6 |
+| Large, half the peak, unique | `a114a911` | 33 | 6.5 | 13; 32; 145 | 9 |
+| Large, half the peak, migration with three indexes | `a114a911` | 333 | 60 | 101; 266; 1,666 | 200 |
+
+1. **Workers now use the idle time.** While the median member built, 0.5 to 0.8 cores were idle, where 1.5 had been. A member on a quiet host built the plain index in 6.3 s.
+2. **The leader is the limit, with or without a job.** It took 43,000 writes a second at the peak, and 25,000 once it had the unique index. At half the peak it fell behind from the unique build on.
+3. **Taking runs from columns did not pay.** Members that took a third of their entries spent as much on the scan as the others, and the leader gave 279 MiB. [The rule is now stricter](../design/shared-scans.md), and has not run at this size.
+4. **The slowest member's migration collapsed.** Its side buffer reached 21 million records, its drain filled level 0 with about 100 tables, and it drained 4,000 records a second for 12 minutes. The traffic was then cut by hand to 500 a second, and it
+   ended. Its totals show a second whole scan, with 3 GiB of disk left before it. **The cause is not known,** since the machines were given back before it was noticed that their logs had not been copied. [Slices are back](../design/migration-at-full-size.md) for such a backlog, untried at this size.
+5. **A load ran at a sixth of its speed** beside 20 small requests a second, since all large writes had come to share the least window. The window has since been sized anew.
+6. Dense blocks took the loaded store from 7.0 GB to 4.0. So with 4.2 GiB most of it now fits in memory until indexes and traffic make it grow, and "mostly not in memory" needs less memory or more documents.
+
+The run at half the peak ended with 25 of 25 audits passed, and four indexes valid on five members. Its 275 million answers were right, and 31 million requests were never sent. Its longest pauses in writes were 31, 59 and 518 ms, in the order of its jobs.
+
+| At half the peak | index | unique | migrate |
+| --- | --- | --- | --- |
+| Scan: half; 90%; last, s | 9.0; 41; 41 | 11.1; 62; 62 | 50; 1,631; 1,631 |
+| Merge: half; 90%; last, s | 17.1; 77; 77 | 28; 124; 124 | 167; 1,639; 1,639 |
+| All phases: half; 90%; last, s | 19.6; 97; 97 | 32; 145; 145 | 266; 1,666; 1,666 |
+| Median; last: job's core-seconds | 22; 36 | 34; 54 | 399; 967 |
+| Median; last: job waiting for a core | 3.3; 2.3 | 3.1; 2.3 | 3.1; 1.15 |
+| Median; last: idle cores | 0.77; 0.38 | 0.77; 0.29 | 0.51; 0.50 |
+| Median; last: withheld cores | 2.0; 3.6 | 0.65; 3.1 | 0.71; 1.60 |
+| Median; last: job's GB read | 0.70; 0.69 | 1.96; 1.98 | 16.6; 29 |
+| Median; last: job's GB written | 1.15; 1.11 | 2.5; 2.5 | 13.8; 26 |
+
+### The stand-in's plain build
+
+| Job | index |
+| --- | --- |
+| Live after, s | 67 |
+| Limit, s | 38 |
+| Times the limit | 1.77 |
+| Scan: half; 90%; last, s | 16.8; 64; 64 |
+| Merge: half; 90%; last, s | 39; 114; 114 |
+| All phases: half; 90%; last, s | 39; 115; 115 |
+| The last member | A follower |
+| Median; last: seconds at work | 39; 115 |
+| Median; last: job's core-seconds | 17.4; 33 |
+| Median; last: job waiting for a core | 0.40; 1.12 |
+| Median; last: idle cores | 0.71; 0.22 |
+| Median; last: withheld cores | 0.02; 1.02 |
+| Median; last: job's GB read | 0.42; 0.42 |
+| Median; last: job's GB written | 0.97; 0.95 |
+| Median; last: read limit, MB/s | 29; 29 |
+| Median; last: write limit, MB/s | 29; 30 |
+| Median; last: % of rows from columns | 100; 100 |
+
+| Traffic | normal | index | normal |
+| --- | --- | --- | --- |
+| Seconds | 20 | 115 | 20 |
+| Writes; reads served, thousands a second | 1.00; 5.0 | 1.00; 5.0 | 1.00; 5.0 |
+| Write p50; p99, ms | 9.5; 32 | 9.6; 35 | 7.2; 27 |
+| Read p50; p99, ms | 0.46; 102 | 0.49; 79 | 0.47; 52 |
+| Longest write pause, ms | 27 | 32 | 30 |
+
+| Leader; median follower | normal | index | normal |
+| --- | --- | --- | --- |
+| Requests, cores | 0.25; 0.18 | 0.26; 0.16 | 0.26; 0.16 |
+| Replication, cores | 0.27; 0.16 | 0.25; 0.15 | 0.30; 0.19 |
+| Upkeep, cores | 0.00; 0.00 | 0.01; 0.00 | 0.02; 0.00 |
+| Job, cores | 0.00; 0.00 | 0.22; 0.15 | 0.00; 0.00 |
+| Rest of the member, cores | 0.07; 0.11 | 0.08; 0.08 | 0.05; 0.08 |
+| Other programs, cores | 0.62; 0.34 | 0.66; 0.34 | 0.72; 0.39 |
+| Withheld by the host, cores | 0.39; 0.06 | 0.26; 0.26 | 0.21; 0.09 |
+| Idle, cores | 0.37; 1.06 | 0.26; 0.87 | 0.40; 1.03 |
+| Requests waiting for a core | 0.80; 0.16 | 0.70; 0.18 | 0.74; 0.16 |
+| Job waiting for a core | 0.01; 0.01 | 0.65; 0.13 | 0.00; 0.00 |
+| Disk read, MB/s | 0.68; 3.2 | 6.4; 6.3 | 0.84; 2.3 |
+| Requests' disk reads, thousands a second | 0.11; 0.59 | 0.13; 0.49 | 0.15; 0.43 |
+| Of those, direct | 0.00; 0.00 | 0.01; 0.00 | 0.00; 0.00 |
+| Disk written, MB/s | 3.6; 3.3 | 12.5; 12.0 | 4.9; 3.9 |
+| Sent, MB/s | 2.0; 0.23 | 1.93; 0.21 | 2.3; 0.27 |
+| Compactions due, GB | 0.00; 0.00 | 0.01; 0.00 | 0.01; 0.00 |
+| Store, GB | 3.9; 3.9 | 4.4; 4.6 | 4.6; 4.6 |
+
+1,292,656 answers were checked: 0 wrong, 0 failed, 0 never sent.
+
+### The stand-in's migration
+
+It had room for two copies, so it did not go in parts.
+
+| Job | migrate |
+| --- | --- |
+| Live after, s | 659 |
+| Limit, s | 155 |
+| Times the limit | 4.2 |
+| Scan: half; 90%; last, s | 180; 280; 280 |
+| Merge: half; 90%; last, s | 424; 607; 607 |
+| All phases: half; 90%; last, s | 527; 724; 724 |
+| The last member | A leader |
+| Median; last: seconds at work | 527; 724 |
+| Median; last: job's core-seconds | 268; 290 |
+| Median; last: job waiting for a core | 1.26; 2.0 |
+| Median; last: idle cores | 0.49; 0.13 |
+| Median; last: withheld cores | 0.18; 0.21 |
+| Median; last: job's GB read | 6.8; 6.7 |
+| Median; last: job's GB written | 9.2; 9.2 |
+| Median; last: read limit, MB/s | 31; 31 |
+| Median; last: write limit, MB/s | 29; 29 |
+| Median; last: % of rows from columns | 50; 50 |
+
+| Traffic | normal | migrate | normal |
+| --- | --- | --- | --- |
+| Seconds | 20 | 724 | 20 |
+| Writes; reads served, thousands a second | 1.00; 5.0 | 1.00; 5.0 | 1.00; 5.0 |
+| Write p50; p99, ms | 7.1; 27 | 9.1; 38 | 8.6; 44 |
+| Read p50; p99, ms | 0.33; 10.1 | 0.42; 31 | 0.62; 207 |
+| Longest write pause, ms | 27 | 54 | 30 |
+
+| Leader; median follower | normal | migrate | normal |
+| --- | --- | --- | --- |
+| Requests, cores | 0.26; 0.15 | 0.25; 0.17 | 0.32; 0.18 |
+| Replication, cores | 0.29; 0.19 | 0.21; 0.16 | 0.28; 0.19 |
+| Upkeep, cores | 0.00; 0.00 | 0.01; 0.01 | 0.03; 0.00 |
+| Job, cores | 0.00; 0.00 | 0.40; 0.37 | 0.00; 0.00 |
+| Rest of the member, cores | 0.07; 0.07 | 0.08; 0.10 | 0.08; 0.11 |
+| Other programs, cores | 0.74; 0.41 | 0.69; 0.39 | 0.77; 0.43 |
+| Withheld by the host, cores | 0.24; 0.17 | 0.21; 0.16 | 0.18; 0.21 |
+| Idle, cores | 0.40; 0.98 | 0.13; 0.66 | 0.33; 0.85 |
+| Requests waiting for a core | 0.75; 0.18 | 0.61; 0.22 | 0.86; 0.23 |
+| Job waiting for a core | 0.01; 0.00 | 2.0; 0.82 | 0.00; 0.00 |
+| Disk read, MB/s | 0.75; 0.70 | 10.5; 11.4 | 2.3; 1.19 |
+| Requests' disk reads, thousands a second | 0.12; 0.12 | 0.20; 0.29 | 0.43; 0.22 |
+| Of those, direct | 0.00; 0.00 | 0.04; 0.06 | 0.12; 0.03 |
+| Disk written, MB/s | 4.0; 3.5 | 17.1; 16.7 | 4.0; 3.5 |
+| Sent, MB/s | 2.2; 0.26 | 1.70; 0.19 | 2.1; 0.24 |
+| Compactions due, GB | 0.00; 0.00 | 0.03; 0.00 | 0.00; 0.00 |
+| Store, GB | 4.0; 4.0 | 5.2; 4.6 | 4.6; 4.6 |
+
+4,704,904 answers were checked: 0 wrong, 0 failed, 0 never sent.
+
+### With the peak offered, on noisy hosts
+
+| Job | index | unique |
+| --- | --- | --- |
+| Live after, s | 21 | 41 |
+| Limit, s | 3.5 | 6.9 |
+| Times the limit | 6.0 | 6.0 |
+| Scan: half; 90%; last, s | 5.2; 25; 25 | 13.8; 44; 44 |
+| Merge: half; 90%; last, s | 9.2; 52; 52 | 36; 103; 103 |
+| All phases: half; 90%; last, s | 10.3; 80; 80 | 41; 122; 122 |
+| The last member | A follower | A follower |
+| Median; last: seconds at work | 10.3; 80 | 41; 122 |
+| Median; last: job's core-seconds | 14.7; 27 | 35; 46 |
+| Median; last: job waiting for a core | 3.2; 2.0 | 3.0; 2.3 |
+| Median; last: idle cores | 0.61; 0.46 | 0.53; 0.31 |
+| Median; last: withheld cores | 0.27; 4.0 | 0.75; 3.7 |
+| Median; last: job's GB read | 0.80; 0.80 | 1.84; 1.67 |
+| Median; last: job's GB written | 1.19; 1.11 | 2.7; 2.5 |
+| Median; last: read limit, MB/s | 0.00; 0.00 | 0.00; 0.00 |
+| Median; last: write limit, MB/s | 0.00; 0.00 | 0.00; 0.00 |
+| Median; last: % of rows from columns | 100; 100 | 100; 100 |
+
+| Traffic | normal | index | normal | unique | normal |
+| --- | --- | --- | --- | --- | --- |
+| Seconds | 20 | 80 | 20 | 123 | 20 |
+| Writes; reads served, thousands a second | 43; 266 | 38; 257 | 35; 269 | 27; 260 | 25; 279 |
+| Write p50; p99, ms | 23,331; 32,506 | 51,158; 118,489 | 131,072; 146,801 | 76,202; 143,202 | 10,093; 21,202 |
+| Read p50; p99, ms | 2.7; 46,314 | 2.4; 135,765 | 1.85; 149,801 | 950; 138,809 | 225; 20,185 |
+| Longest write pause, ms | 27 | 25 | 43 | 53 | 59 |
+
+| Leader; median follower | normal | index | normal | unique | normal |
+| --- | --- | --- | --- | --- | --- |
+| Requests, cores | 2.6; 2.5 | 2.7; 2.6 | 2.6; 2.7 | 2.8; 2.8 | 2.8; 2.8 |
+| Replication, cores | 0.71; 0.52 | 0.75; 0.58 | 0.66; 0.51 | 0.68; 0.53 | 0.64; 0.47 |
+| Upkeep, cores | 0.34; 0.28 | 0.46; 0.31 | 0.66; 0.48 | 0.67; 0.70 | 0.69; 0.70 |
+| Job, cores | 0.01; 0.02 | 0.25; 0.18 | 0.00; 0.00 | 0.29; 0.28 | 0.00; 0.00 |
+| Rest of the member, cores | 0.07; 0.14 | 0.08; 0.13 | 0.07; 0.11 | 0.12; 0.21 | 0.11; 0.13 |
+| Other programs, cores | 1.89; 1.57 | 1.94; 1.65 | 1.61; 1.61 | 1.69; 1.69 | 1.52; 1.65 |
+| Withheld by the host, cores | 0.93; 0.58 | 0.59; 0.34 | 1.31; 0.64 | 0.93; 0.74 | 1.45; 0.69 |
+| Idle, cores | 1.39; 2.0 | 1.18; 1.89 | 1.08; 1.85 | 0.85; 0.60 | 0.74; 0.89 |
+| Requests waiting for a core | 2.6; 1.44 | 2.7; 1.46 | 2.7; 1.12 | 2.9; 2.3 | 2.8; 1.82 |
+| Job waiting for a core | 0.02; 0.03 | 0.70; 0.46 | 0.01; 0.00 | 0.94; 1.42 | 0.00; 0.00 |
+| Disk read, MB/s | 11.3; 33 | 28; 33 | 7.4; 13.5 | 45; 53 | 25; 30 |
+| Requests' disk reads, thousands a second | 0.07; 4.1 | 2.2; 3.8 | 1.76; 2.1 | 5.7; 7.6 | 4.4; 5.5 |
+| Of those, direct | 0.00; 0.12 | 0.42; 0.68 | 0.39; 0.46 | 2.3; 3.1 | 1.88; 2.4 |
+| Disk written, MB/s | 20; 22 | 42; 39 | 34; 28 | 52; 47 | 19.8; 26 |
+| Sent, MB/s | 19.7; 0.98 | 19.0; 1.00 | 17.4; 0.97 | 14.9; 0.95 | 13.6; 0.94 |
+| Compactions due, GB | 0.00; 0.00 | 0.47; 0.00 | 0.60; 0.12 | 0.27; 0.29 | 0.37; 0.27 |
+| Store, GB | 4.0; 4.0 | 4.8; 4.8 | 5.0; 5.0 | 6.5; 6.6 | 6.8; 6.7 |
+
+86,579,935 answers were checked: 0 wrong, 0 failed, 18,872,269 never sent.
