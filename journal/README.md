@@ -102,6 +102,7 @@ The lists below say what each design note decided.
 
 - [One queue for the disk](design/one-scheduler.md): Shares follow backlogs, and a limit that was only inferred is tested by lifting it. The same rule starved builds of cores.
 - [Small changes at the peak, each alone](design/small-changes-at-peak.md): Placing apply and the cheaper unique check gain. An arena, the reserve's lead and huge pages showed nothing.
+- [Sharing the cores](design/sharing-the-cores.md): The kernel moves no thread into a gap of 0.1 ms, so idle threads get disjoint cores. Fibers are faster, and disturb more.
 - [Pacing a job](design/job-pacing.md): One scheduler shares the cores and the disk between requests, upkeep and jobs.
 - [Placing threads, and floors](design/placement-and-floors.md): Network threads are pinned where a member owns its cores, and idle work makes up its arrears.
 - [Ending a build](design/drain-and-verdict.md): A large side buffer is merged into tables, and the verdict sweeps an index that has changed throughout.

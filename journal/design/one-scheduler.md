@@ -1,7 +1,7 @@
 # One queue for the disk
 
 Five members of 8 cores [throttled their own jobs](../bugs/noise-passed-for-a-cap.md) to 20-50 MB/s on disks with no cap, and one then took nine times as long as the others. The aim was one rule
-from backlogs to shares, with a queue for the disk and one for the cores. **The disk's queue stands. The cores' queue lost**, and is [a patch](../patches/cores-by-backlog.patch).
+from backlogs to shares, with a queue for the disk and one for the cores. **The disk's queue stands. The cores' queue lost**, and is [a patch](../patches/cores-by-backlog.patch). [A later design](sharing-the-cores.md) took its place.
 
 ## The design
 
@@ -57,11 +57,23 @@ and noisy hosts, builds were held by limits for under 3% of their time.
 - **Forgetting a cap whose test found no work.** A real job comes in bursts, so its cap was found again every few seconds and never confirmed. The simulator had not shown that.
 - **Dispatching one waiter at a time,** on paper. A thread is away from the queue while it transfers, so one thread could never get over half.
 
-## Open
+## Two later attempts
 
-- When requests' reads double at once under a stated cap, background work gives way slowly, since requests cannot show more than they are left. A compaction kept 7 of 10 MiB/s for 10 s.
-  Cutting its part while the device is at the cap and transfers stall should cure that.
-- On five machines a build's idle-class workers waited for a core 60% of the time while 1.3 to 1.6 cores were idle. That is the kernel's placement, which no share changes.
+**Giving way to requests.** When their reads doubled at once under a stated cap, a compaction kept 7 of 10 MiB/s for 10 s, since requests cannot show more than they are left. Now, while the disk stays full for half a second, they are taken
+to want half of the rest. In a model where they go from 25% of the cap to 55% or 80%, they were short for 2.6 and 5.1 s, and are for 0.6 and 1.2. That was not run on a real disk.
+
+**Fewer stalls under a hidden cap: not landed.** A test meets the cap three or four times, not twice, since the workers leave the last stall together and overshoot. Each cure cost more elsewhere. These have twelve seeds for each cap, and three for each noise.
+The first row is the code as it stands. Its figures for noise are worse than those above, which were of earlier code.
+
+| | Syncs over 3 ms under the four caps above, % | A job's speed under noise: worst; tenth; median | Tests that fail |
+|---|---|---|---|
+| As it is | 0.45; 0.87; 0.99; 1.23 | 0.66; 0.85; 0.94 | |
+| After a lease with no stall, one stall confirms the cap | 0.45; 0.82; 0.84; 1.23 | The same | |
+| Half the pace for the first 0.15 s of a lease | 0.35; 0.85; 1.38; 1.06 | 0.70; 0.84; 0.94 | Noise |
+| A pause of 40 ms at the start of a lease | 0.29; 0.84; 0.66; 1.03 | 0.52; 0.83; 0.94 | Noise |
+| The same, only for a confirmed cap | 0.39; 0.84; 0.90; 1.12 | 0.66; 0.85; 0.94 | With 60 ms, learning the unit |
+
+A pause makes the stalls end, which passes for evidence of a cap.
 
 ## The cores
 
@@ -79,5 +91,5 @@ unique one, and was stopped after 105 s. The two commits took turns on a quiet m
 | At 0.95 | 1 of 2 | 1.4 to 5.7 | 19 |
 
 **The guess was wrong.** The later curves did not cure it, and builds were slow at a backlog near 0 too. Averaged over 4 s, a job got at most 0.7 cores under either rule, and upkeep about as much as the job or more.
-The cause is not known. What the patch still lacks is any reserve for a job that is between two rounds, the lower rate of flushes beside busy requests, and the head start's hold on postponed compactions.
+The cause was [found later](sharing-the-cores.md#why-the-earlier-patch-lost). What the patch still lacks is any reserve for a job that is between two rounds, the lower rate of flushes beside busy requests, and the head start's hold on postponed compactions.
 The next step is `underway jobs explain` on one slow unique build. The simulator gives each thread whatever it is allowed, so it cannot show this: it needs a model of the kernel's idle class.

@@ -30,3 +30,14 @@ Before a build, read p99 was 1.5 to 4 ms, and write p99 mostly 6 to 12. **So the
 | The median member's peak memory, MiB | 6,403 (6,315-6,538) | 6,459 (6,312-6,519) |
 
 The check saves a third of a core, and costs no memory that shows. Writes still fall behind after a unique build, so the leader has another limit.
+
+## The arena and the reserve, measured again
+
+Both were deleted. This time each was judged by the waits that it should remove, in mixed order, on one member.
+
+| | With it | Without |
+|---|---|---|
+| Network threads' and apply's waits for locks in 0.8 s of a build, ms, six builds | 6; 8; 10; 23; 24; 32 | 8; 8; 15; 25; 25; 74 |
+| Apply's calls of `fallocate` in a new member's first 12 s of writes; their time, ms, three runs | 2 to 3; 0.2 to 0.3 | 40; 5 to 8.5 |
+
+The reserve grows only when the need for it reaches a new height, so its lead saved those milliseconds once. Allocating only the new part of the file stays. The arena was not measured on full cores, where a starved worker could hold a lock for longer.
