@@ -59,6 +59,23 @@ It is read from the request's own bytes, before any parsing, so a read by `_id` 
 Counts are exact rather than sampled, and cost one lookup in a sharded table. A collection without the field pays for one test. A dump carries the field in the `comment` that already
 carries the format, so it still restores into MongoDB.
 
+## Beside MongoDB
+
+These figures are from four cores of a machine whose other cores ran other measurements, with 400,000 invoices and ten indexes in memory, and 4,000 small requests a second.
+Each cell has the median and the p99 in milliseconds: the worse of two runs for Underway, and one run for MongoDB 7.0.34. Underway refused nothing.
+
+| Beside | Read by `_id` | MongoDB's | Dashboard | MongoDB's |
+|---|--:|--:|--:|--:|
+| Nothing | 0.2, 3.0 | 0.35, 5.4 | 1.05, 4.3 | 2.05, 8.3 |
+| 8 reports | 0.24, 4.3 | 2.15, 30 | 1.2, 5.9 | 5.4, 44 |
+| 8 streams of `updateMany` of 3,000 | 0.69, 5.3 | 1.84, 21 | 2.0, 8.6 | 4.3, 33 |
+| 16 importers | **1.2**, 5.1 | 2.9, 37 | 2.3, 6.2 | 5.7, 53 |
+
+The importers wrote about 40,000 documents a second, and 17,000 to MongoDB. The goal was five times a request's own latency, and beside them the median misses it, at six.
+Large statements miss it too. Reads of another collection took 0.19 and 0.3 ms alone, 0.27 and **2.6** beside four deletes, 0.34 and **5.5** beside four updates, and **1.2** and **4.0** beside one delete.
+
+**A second mistake** was KB2070. A search that outgrew its brief try kept the mark of the large pool, so two threads wrote pieces at once, and every member stopped. A sanitizer run found it.
+
 ## What stands in the way
 
 - Changes in pieces go one at a time. So one firm's change of over 512 KiB waits for another's whole large statement, and now for its settling too.
