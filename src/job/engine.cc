@@ -23,6 +23,7 @@
 #include "job/sharing/exchange.h"
 #include "replica/replica.h"
 #include "write/mark_sharing.h"
+#include "write/statements/settling_note.h"
 #include "write/writer.h"
 
 namespace underway::job {
@@ -328,7 +329,9 @@ class Engine::Parts {
   }
 
   void Receive(const MemberId& from, std::string_view note) {
-    if (note == effect::kPinRequest || note.starts_with(write::kMarksNote)) return;
+    if (note == effect::kPinRequest || note == write::kSettlingNote ||
+        note.starts_with(write::kMarksNote))
+      return;
     if (catalog::JobId build = 0;
         note.starts_with(kAnswerNote) &&
         absl::SimpleAtoi(std::string(note.substr(kAnswerNote.size())), &build)) {

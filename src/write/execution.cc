@@ -522,7 +522,10 @@ void Execution::RunPlanned(Draft& draft, Planned& planned, PieceWriter* piece_wr
 // Only its search has shown the statement to be large. A long one is not worth doing again.
 bool Execution::WaitedForWindow(Selection& selection) {
   if (!pacer_) pacer_.emplace(services_, request_.client);
-  if (operation_.is_inline()) pacer_->RequireRoom();
+  if (operation_.is_inline()) {  // A network thread must not block.
+    pacer_->RequireRoom();
+    return false;
+  }
   if (pacer_->TryEnter()) return false;
   selection.FollowInBackground();
   pacer_->Enter();

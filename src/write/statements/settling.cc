@@ -4,13 +4,13 @@
 
 #include "base/set_version.h"
 #include "write/services.h"
+#include "write/statements/settling_note.h"
 
 namespace underway::write {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::string_view kNote = "settling";
 // A layer of fewer keys settles in a step of a few milliseconds.
 constexpr size_t kManyKeys = 4096;
 constexpr size_t kManyDocuments = kManyKeys / 64;  // Each may have a key in every index.
@@ -24,7 +24,7 @@ constexpr auto kPoll = 1ms;
 
 Settling::Settling(Services& services) : services_(services) {
   services.replica.OnNote([this](const MemberId& /*from*/, std::string_view note) {
-    if (note == kNote) heard_at_ = Clock::now();
+    if (note == kSettlingNote) heard_at_ = Clock::now();
   });
 }
 
@@ -41,7 +41,7 @@ void Settling::Tell() {
     telling_ = false;
     return;
   }
-  replica.SendToLeader(std::string(kNote));
+  replica.SendToLeader(std::string(kSettlingNote));
   services_.timer.After(kNoteInterval, [this] { Tell(); });
 }
 

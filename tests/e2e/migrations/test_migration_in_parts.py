@@ -112,7 +112,7 @@ def finish(invoices, job, to=2):
         )
 
 
-def test_with_a_quarter_free_every_member_serves_in_both_directions(make_set):
+def test_on_a_tight_disk_every_member_serves_in_both_directions(make_set):
     invoices = tight_invoices(make_set, room_share=0.25)
     with invoices, reads_on_every_member(invoices):
         finish(invoices, invoices.migrate(2))

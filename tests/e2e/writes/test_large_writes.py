@@ -316,3 +316,15 @@ def test_large_statements_in_a_row_never_settle_in_one_step(make_set):
         assert invoices.delete_many({"firm": 5 + firm}).deleted_count == 1200
     assert member["large_commits_total"] == 10
     assert member["large_commit_forced_keys_total"] == 0
+
+
+def test_a_follower_that_settles_is_not_taken_to_report_on_jobs(make_set):
+    """KB2080."""
+    members = make_set(3)
+    collection = members.client.shop.c
+    collection.create_index("n")
+    collection.insert_many({"n": 0} for _ in range(10_000))
+    with Hammer(lambda: [member.client.shop.c.find_one() for member in members.members], threads=1):
+        for _ in range(4):
+            assert collection.update_many({}, {"$inc": {"n": 1}}).modified_count == 10_000
+    assert not [member for member in members.members if "job report" in member.log()]
