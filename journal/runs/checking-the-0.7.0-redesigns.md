@@ -1,6 +1,6 @@
 # Checking the redesigns of 0.7.0
 
-This follows [the check of the first changes](checking-the-first-0.7.0-changes.md). A model that wrote none of the code read the changes from `eea64603` to FROZEN against the promises, and tried them on real members.
+This follows [the check of the first changes](checking-the-first-0.7.0-changes.md). A model that wrote none of the code read the changes from `eea64603` to `b08e935c` against the promises, and tried them on real members.
 They shared two cores of a machine whose load was often over 100, so nothing here measures speed.
 
 ## Finds
@@ -14,6 +14,9 @@ They shared two cores of a machine whose load was often over 100, so nothing her
 | A moved firm lost its keys after `mirror remove` | Reproduced | Fixed |
 | A schema file takes `{"$literal": {"$date": 5}}` for a date, and a `$jsonSchema` with a property named `$date` does not read back | Reproduced | Open: KB2040 |
 
+**It missed [KB2070](../bugs/kb2070-two-writers-of-pieces.md),** which stopped every member. CI met that once under a sanitizer. No trial here had run several large updates beside slow searches.
+Once the cause had been read, a script of just those stopped a member in 3 runs of 4, and a mix of all long writes in 1 of 4. After the fix they passed 8 of 8 and 7 of 7.
+
 ## Records
 
 Five members ran under the load and faults of the earlier checks, and every recorded answer was compared with a model.
@@ -22,7 +25,11 @@ Five members ran under the load and faults of the earlier checks, and every reco
 |---|---|--:|--:|---|
 | `45f8a899` | Tight disks, 10 parts moved, one member that took runs | 13,393 | 13 | KB443, twice |
 | 0.6.1 and `0428f1a1` | Two of five members upgraded, on disks that the trial made too tight | 29,530 | 4 | No wrong answer. Full disks refused writes for 6 s and ended five snapshot reads. Two members of 0.6.1 did not serve again in time, and a third was left waiting for room |
-FINAL
+| `ae9d9fce` | Tight disks, power cuts of all members | 18,162 | 13 | KB443 once. One member's migrations had not ended a minute after the load, since a part waited for the room of the last |
+| `b08e935c` | The last change of code. Tight and filled disks | 20,125 | 11 | KB443 three times. Nearly full disks ended four snapshot reads, as the manual says |
+
+Snapshot sessions were open during that wait for room, and the manual lets them hold up a part. That member was not watched to the end.
+In a separate trial, one such session held a migration in parts for over five minutes, and it then ended by itself.
 
 ## Trials that found nothing
 
@@ -39,13 +46,15 @@ FINAL
 | Turns and the scheduler | 80 clients with kills, time limits and shutdowns. Jobs beside busy loops, under a quota, and without the right to raise a priority |
 | `fleet apply` and `firm move` | 64 moves with 42 kills. Killed and rival roll-outs, also on a set of 0.6.1. About 230 odd definitions written out and read back |
 
-## Older tests
+## Changed tests
 
 The assertions that were removed or changed were read, and of deleted files the subjects. They are as strict as before, or went with their subject, except for these:
 
 - In the directory of a part's snapshot, only each seventh operation gets all three kinds of power cut. Each still gets the one that keeps only synced data.
 - KB723's test no longer makes a member miss a mark, since no member steps aside. The two tests of upgrades still make members share marks.
-- The test of a migration with a quarter of the disk free may grant the reserve's size too, so it is weaker than its name.
+- No test of real members shows any longer that a quarter of the store is room enough for parts: that test gives a waiting member more. A trial on ext4 did show it, with 780 MB of documents, one small index and
+  199 MiB above the line for jobs. Under writes it went both ways in nine parts.
+- The test of many streams no longer bounds the work of those with `updateLookup` (KB1231).
 
 ## Not reached
 
