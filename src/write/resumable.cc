@@ -20,10 +20,13 @@ void Resumable::RunIn(Pool& pool, bool is_short) {
 }
 
 // Searches have few threads, since each must keep up with all that is logged while it runs. One of
-// a few milliseconds need not, so it tries to pass them.
+// a few milliseconds need not, so it tries to pass them. It joins no queue for that, since only the
+// searches' own is judged for overload.
 bool Resumable::TryPassingSearches() {
   constexpr int64_t kBriefTicks = 16 * Operation::kInlineTicks;
-  if (!services_.pool.full() || std::exchange(tried_passing_, true)) return false;
+  constexpr size_t kMostPassed = 32;  // In a flood the tries would only take the cores.
+  if (!services_.pool.full() || services_.disk.full()) return false;
+  if (services_.pool.queued() > kMostPassed || std::exchange(tried_passing_, true)) return false;
   operation_.SetInline(true, kBriefTicks);
   Post(services_.disk, [self = shared_from_this()] { self->Run(); });
   return true;

@@ -99,7 +99,8 @@ constexpr std::chrono::seconds kEnforcersPatience{5};
 constexpr std::chrono::milliseconds kEnforcersPoll{20};
 
 // Whether members that have every unique index go, and too many stay that are still building one.
-bool LeavesTooFewEnforcers(Call& call, const std::vector<MemberId>& members) {
+// While reports may be `awaited`, any that goes may turn out to have them all.
+bool LeavesTooFewEnforcers(Call& call, const std::vector<MemberId>& members, bool awaited) {
   const std::shared_ptr<const store::Snapshot> snapshot = call.member().store().Current();
   if (!call.member().machine().RefusesDuplicates()) return false;
   const std::set<MemberId> enforcers = call.member().jobs().Enforcers(snapshot->catalog());
@@ -108,7 +109,7 @@ bool LeavesTooFewEnforcers(Call& call, const std::vector<MemberId>& members) {
   for (const replica::MemberStatus& member : call.member().replica().status().members) {
     const bool enforces = enforcers.contains(member.id);
     if (std::ranges::count(members, member.id) == 0) {
-      one_goes |= enforces;
+      one_goes |= enforces || awaited;
     } else if (member.voter) {
       ++voters;
       kept += enforces ? 1 : 0;
@@ -139,10 +140,9 @@ void Reconfig(Call& call) {
   }
   if (replica.WritableTerm() == 0) throw NotPrimaryError();
   const uint64_t version = std::max<int64_t>(0, ToInteger(config["version"]));
-  if (LeavesTooFewEnforcers(call, wanted.Voters())) {
-    if (Clock::now() < call.started() + kEnforcersPatience) {
-      return call.WakeAt(Clock::now() + kEnforcersPoll, Reconfig);
-    }
+  const bool awaited = Clock::now() < call.started() + kEnforcersPatience;
+  if (LeavesTooFewEnforcers(call, wanted.Voters(), awaited)) {
+    if (awaited) return call.WakeAt(Clock::now() + kEnforcersPoll, Reconfig);
     Fail(Code::kNewReplicaSetConfigurationIncompatible,
          "that would leave a unique index on no majority, and one crash could then stop inserts: "
          "wait until the other members have built it");

@@ -269,6 +269,7 @@ TEST_F(ColumnsTest, UsualKindsOfIndexAreSortedAsNumbers) {
   test::RandomBson random(0);
   db_->Change(catalog::CreateCollection{kNs, kFormat1});
   std::vector<bson::Document> documents;
+  documents.reserve(kDocuments);
   for (int n = 0; n < kDocuments; ++n) {
     documents.push_back(RegularDocument(random, bson::OwnedValue::Int32(n).value(), n));
   }
