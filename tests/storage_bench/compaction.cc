@@ -94,7 +94,7 @@ class Model {
     Require(rocksdb::DB::Open(options, dir_.path(), &opened), "open the model");
     db_.reset(opened);
     compactor_.emplace(*db_, db_->DefaultColumnFamily(), 1,
-                       engine::Compactor::Hooks{.limits = [limits] { return limits; }});
+                       engine::Compactor::Hooks{.limits = [own = limits] { return own; }});
   }
 
   void Run() {
